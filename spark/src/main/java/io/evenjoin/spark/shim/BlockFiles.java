@@ -37,6 +37,10 @@ public final class BlockFiles {
         return cache.cacheBuilder().storageLevel().useDisk();
     }
 
+    public static RDD<CachedBatch> rddOf(InMemoryRelation cache) {
+        return cache.cacheBuilder().cachedColumnBuffers();
+    }
+
     public static Option<RDD<CachedBatch>> rddIfFilled(InMemoryRelation cache) {
         var builder = cache.cacheBuilder();
         return builder.isCachedColumnBuffersLoaded() ? Option.apply(builder.cachedColumnBuffers()) : Option.empty();

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.metrics.JoinMetrics
+import io.evenjoin.spark.shim.BlockFiles
 import io.evenjoin.spark.statement.MicroBatch
 import io.evenjoin.storage.commit.Manifest
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -35,7 +36,7 @@ trait FileWriteExec extends UnaryExecNode {
     if (operators.exists(_.isInstanceOf[CollectMetricsExec])) child.execute().count(): Unit
     else if (MicroBatch.runningStream(session).nonEmpty) operators.foreach {
       case batch: RDDScanExec => batch.rdd.count()
-      case persisted: InMemoryTableScanExec => persisted.relation.cacheBuilder.cachedColumnBuffers.count()
+      case persisted: InMemoryTableScanExec => BlockFiles.rddOf(persisted.relation).count()
       case _ =>
     }
   }
