@@ -679,6 +679,7 @@ One entry for each bug:
 - [The second version of Spark's file sources escaped two guards](bug-04-second-version-of-file-sources.md)
 - [A query failed on a file that stock Spark skips](bug-04-skipped-file-was-read.md)
 - [Small bugs of retries](bug-04-small-bugs-of-retries.md)
+- [An overwrite that could not rename blamed another job](bug-04-failed-swap-blames-another-job.md)
 - [A compared sum beside `first` was not exact, or changed the `first`](bug-04-sum-beside-first-was-not-exact.md)
 - [A coordinator served from a replaced disk without catching up](bug-04-swapped-disk-votes.md)
 - [A replaced coordinator locked running programs out of HDFS](bug-04-replaced-coordinator-refuses-tokens.md)

@@ -18,7 +18,7 @@ A batch made the same mistake when it looked for a table's partitions, and then 
 
 A later reading found the same mistake in `MissingFiles.find`, `MissingFileSearch.list` and `RestoreTables`. If the look at a dead overwrite's folder failed, a reader got the table without the partition that was set aside. If the look at `_catalog_pending` failed, it got only the partitions that the catalog knew.
 
-They now pass over only a path that is gone, unusable or denied (`StorageFailure.isFault`). A command such as `DROP TABLE` still goes on if the table's file system is down.
+They now pass over only a path that is gone, unusable or denied (`StorageFailure.isFault`). A command such as `DROP TABLE` still goes on if the table's file system is down. So does the read of a table whose partitions all lie elsewhere, which an independent test found failing.
 The tests are `InterruptedOverwriteTest.aReaderFailsIfItCannotLookAtWhatIsSetAside` and the two after it.
 
 A reader who may not look into a job's folder still cannot tell. Nor can this search if Java's listing of a local folder fails, which gives no reason.

@@ -48,7 +48,7 @@ Independent tests of retries, a recorder of random programs and our own sweep of
 
 **Wrong guesses.** The refusal of the insert with `IF NOT EXISTS` was first thrown where the write's target is planned. There it became a reason to leave the write to Spark, and nothing failed. The check of a partly filled input first asked for an earlier write to that input, which the retry had just replaced by a later one.
 
-An independent test of these fixes then found five ordinary programs that they refused, some after the retry had emptied a table. Each rule was taken out or narrowed.
+An independent test of these fixes then found six ordinary programs that they refused, some after the retry had emptied a table. Each rule was taken out or narrowed.
 
 | the rule | what it refused | now |
 | --- | --- | --- |
@@ -56,6 +56,7 @@ An independent test of these fixes then found five ordinary programs that they r
 | Every `DELETE` of a named partition is checked for other writers' files. | The retry of a `MERGE` without the id and a clean-up, since no note has the files of a write that comes before the session's first use of the id there. | Only a `DELETE` that an append follows is. |
 | Any deletion in the input of a write without the id counts. | The usual reload of a Delta day, if the job also expires old days of its input. | Only the removal of the whole input counts. |
 | Any deletion of another's files in an input that the run has added to counts. | The same expiry. | Likewise. |
+| A drop may not take only some files of a write. | The retry of an interrupted write whose other files had not arrived. | Only files that have arrived count. |
 | A write without rows runs again only if the whole target is vacant. | A job with an append without the id. | It is gone. |
 
 **Cost.** About 250 lines. A write without the id now lists its partitions twice and leaves a note, if its session has used one id on that table. None of that was timed.

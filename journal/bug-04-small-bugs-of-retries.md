@@ -18,7 +18,7 @@ Independent tests of retries, clients and upgrades found these. The tests are in
 | `CREATE TABLE IF NOT EXISTS ... AS` overwrote the folder of a table that a dead `saveAsTable` had renamed. | It was planned as the retry of a creation. | It is not while such a table exists. | `OpenWriteBugsTest.aCreationUnderARunIdLeavesTheFilesOfSuchATable` |
 | The retry of a join in the mode `ignore`, or with `IF NOT EXISTS`, always failed. | A write that does nothing counted as Spark's, and so as unsafe. | It is safe unless its commit was interrupted. | `soDoesSuchAWriteOfAJoin` |
 | After `CREATE TABLE IF NOT EXISTS ... AS`, a retry could not write that table. | Nothing claimed the creation's entry. | `RunCreation` records which entry that is. | `soDoesACreationThatFindsItsTable` |
-| The same statement for a Hive table succeeded without rows after a kill. | Hive defines the table first. | A creation that never ended makes its retry ask. | `LocalCommitTest.aTableThatADeadTryHasDefinedDoesNotPassForFilled` |
+| The same statement for a Hive table succeeded without rows after a kill. | Hive defines the table first. | A creation that never ended makes its retry ask, unless its files are all there. It asks needlessly if an overwrite of the table would follow. | `LocalCommitTest.aTableThatADeadTryHasDefinedDoesNotPassForFilled` |
 
 ## Killed creations
 

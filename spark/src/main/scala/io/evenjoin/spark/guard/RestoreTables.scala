@@ -40,7 +40,7 @@ final class RestoreTables(spark: SparkSession) extends Rule[LogicalPlan] {
       // RestoreOutput goes through all the partitions of its folder.
       case write: InsertIntoHadoopFsRelationCommand => write.catalogTable.foreach(restoreTable(_, _.inTopsOf(_)))
       case command: Command if !NeedsNoFiles.exists(command.nodeName.startsWith) =>
-        command.productIterator.flatMap(tableOf).filter(isAffected(command, _)).foreach(restoreUnlessDown)
+        command.productIterator.flatMap(tableOf).filter(isAffected(command, _)).foreach(restoreUnlessDown(_, _.inPartitionsOf(_), mayDoWithout = true))
       case _ =>
     }
     plan
@@ -117,14 +117,20 @@ final class RestoreTables(spark: SparkSession) extends Rule[LogicalPlan] {
     }
   }
 
-  private def restoreTable(table: CatalogTable, search: Search): Boolean =
-    table.storage.locationUri.exists(folder => restore(new Path(folder), table.storage.properties, Some(table), search))
+  private def restoreTable(table: CatalogTable, search: Search): Boolean = restoreUnlessDown(table, search, liesElsewhere(table))
 
-  /** A command such as DROP may do without the table's file system. If it cannot, it fails by itself. */
-  private def restoreUnlessDown(table: CatalogTable): Unit = {
-    def hadoop = spark.sessionState.newHadoopConfWithOptions(table.storage.properties)
-    try restoreTable(table, _.inPartitionsOf(_)): Unit
-    catch { case _: IOException if table.storage.locationUri.map(new Path(_)).exists(root => Try(root.getFileSystem(hadoop).exists(root)).isFailure) => }
+  /** @param mayDoWithout whether the statement can be right although the file system of the table's folder is down */
+  private def restoreUnlessDown(table: CatalogTable, search: Search, mayDoWithout: => Boolean): Boolean =
+    table.storage.locationUri.map(new Path(_)).exists { folder =>
+      def isDown = Try(folder.getFileSystem(spark.sessionState.newHadoopConfWithOptions(table.storage.properties)).exists(folder)).isFailure
+      try restore(folder, table.storage.properties, Some(table), search)
+      catch { case _: IOException if mayDoWithout && isDown => false }
+    }
+
+  /** Whether all its partitions have been moved out of its folder. */
+  private def liesElsewhere(table: CatalogTable): Boolean = table.partitionColumnNames.nonEmpty && {
+    val partitions = spark.sessionState.catalog.listPartitions(table.identifier)
+    partitions.nonEmpty && partitions.forall(partition => table.location.relativize(partition.location).isAbsolute)
   }
 
   /** Returns whether an earlier listing may lack files. */

@@ -776,15 +776,17 @@ class InterruptedOverwriteTest {
 
     /** Nothing listens on the name node's port. */
     @Test
-    void aTableOfADeadNameNodeCanBeDropped(@TempDir Path folder) throws Exception {
+    void aTableWhosePartitionsHaveLeftADeadNameNodeIsReadAndDropped(@TempDir Path folder) throws Exception {
         spark.sql("CREATE TABLE %s (a BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '%s'"
                 .formatted(table, folder));
+        spark.sql("INSERT INTO " + table + " " + OLD);
         try (Socket unused = new Socket()) {
             unused.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
             CatalogTable stored = spark.sharedState().externalCatalog().getTable("default", table);
             URI gone = URI.create("hdfs://localhost:" + unused.getLocalPort() + "/t");
             FieldUtils.writeField(stored.storage(), "locationUri", Option.apply(gone), true);
 
+            assertThat(rows()).hasSize(40);
             spark.sql("DROP TABLE " + table);
         }
 
@@ -900,12 +902,14 @@ class InterruptedOverwriteTest {
                         .partitionBy("day")
                         .parquet(warehouse.resolve(table).toString()))
                 .hasMessageContaining("[OUTPUT_EXISTS]");
+        spark.conf().set("spark.sql.sources.partitionOverwriteMode", "dynamic");
+        assertThatThrownBy(() -> spark.sql(JOIN).write().mode("overwrite").insertInto(table)).hasMessageContaining("[OUTPUT_EXISTS]");
 
         assertThat(remade).isEmptyDirectory();
     }
 
     @Test
-    @KnownBug("bug-04-overwrite-of-a-displaced-folder")
+    @KnownBug(value = "bug-04-overwrite-of-a-displaced-folder", symptom = "[OUTPUT_EXISTS]")
     void anOverwriteOfTheWholeFolderReplacesThemToo() throws IOException {
         fill(true);
         setAside("");
@@ -913,6 +917,7 @@ class InterruptedOverwriteTest {
 
         assertThat(catchThrowable(() -> spark.sql("INSERT OVERWRITE " + table + " " + JOIN)))
                 .isNull();
+        assertThat(rows()).isEqualTo(sessions.sparksRows(JOIN));
     }
 
     /** The catalog cannot be told, because the table has another name just then. */

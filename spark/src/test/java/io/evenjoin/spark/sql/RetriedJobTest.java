@@ -8,6 +8,7 @@ import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -1078,6 +1079,20 @@ class RetriedJobTest {
         run("monday", BY_DAY, DYNAMIC, drop, "INSERT " + mode + " $t SELECT *, k % 2 FROM (" + ROWS + ")");
 
         assertAsks(drop);
+    }
+
+    @Test
+    void itDoesIfTheOthersHaveNotArrived() throws IOException {
+        String[] job = {"ALTER TABLE $t DROP IF EXISTS PARTITION (day = 1)", "INSERT INTO $t SELECT *, 1 + k % 2 FROM (" + ROWS + ")"};
+        run("", BY_DAY, "INSERT INTO $t VALUES (1, 7, 0)");
+        Path root = Path.of(URI.create(session("").table(table).inputFiles()[0])).getParent().getParent();
+        Path obstacle = Files.createFile(root.resolve("day=2"));
+        assertThatThrownBy(() -> run("monday", job)).hasMessageContaining("[COMMIT_UNKNOWN]");
+        Files.delete(obstacle);
+
+        run("monday", job);
+
+        assertThat(total()).isEqualTo(107);
     }
 
     @ParameterizedTest

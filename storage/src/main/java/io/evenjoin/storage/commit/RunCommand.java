@@ -88,7 +88,9 @@ public record RunCommand(
             if (earlier.stream().anyMatch(CommandNote::removes)) {
                 List<RunEntry> entries = record.entries();
                 Set<String> present = requireNoOtherLoad(loads, earlier, entries);
-                entries.forEach(entry -> requireAllOrNone(entry, earlier, present));
+                for (RunEntry entry : entries) {
+ requireAllOrNone(entry, earlier, present);
+}
                 writesAtStake(earlier, entries, present)
                         .forEach(write ->
                                 new ChangedInputs(record, attempt).of(write).ifPresent(this::refuseForInput));
@@ -181,7 +183,7 @@ public record RunCommand(
     }
 
     /** A write runs again only if all its files have gone. A retry deletes those in the partitions that earlier tries have emptied. */
-    private void requireAllOrNone(RunEntry entry, List<CommandNote> earlier, Set<String> present) {
+    private void requireAllOrNone(RunEntry entry, List<CommandNote> earlier, Set<String> present) throws IOException {
         if (!(removal instanceof Partitions) || entry.isCleared() || attempt.hasClaimed(entry)) {
             return;
         }
@@ -189,7 +191,9 @@ public record RunCommand(
                 .filter(note -> note.sources().isBefore(entry.sources()))
                 .flatMap(note -> note.replaced().stream())
                 .toList();
+        Set<String> notArrived = entry.isDone() ? Set.of() : Set.copyOf(record.target().missingFiles(entry));
         Map<Boolean, List<String>> goes = entry.files().stream()
+                .filter(name -> !notArrived.contains(name))
                 .collect(Collectors.partitioningBy(name -> new Loads.File(name, name).isIn(emptied)));
         if (!present.containsAll(goes.get(false)) && !Collections.disjoint(present, goes.get(true))) {
             throw record.ambiguous(

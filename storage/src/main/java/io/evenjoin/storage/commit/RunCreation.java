@@ -33,11 +33,20 @@ public record RunCreation(RunRecord record, RunAttempt attempt) {
         record.noteCreation(("done " + String.join(" ", own)).getBytes(UTF_8));
     }
 
+    private boolean anyHasArrived(List<RunEntry> entries) throws IOException {
+        for (RunEntry entry : entries) {
+            if (entry.isDone() || record.target().missingFiles(entry).isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Call it if the table is there already. Throws AMBIGUOUS_RERUN if it may lack its rows. */
     public void passOver() throws IOException {
         Optional<String> created = record.creation().map(note -> new String(note, UTF_8));
         List<RunEntry> entries = created.isPresent() ? record.entries() : List.of();
-        if (created.filter(String::isEmpty).isPresent() && entries.stream().noneMatch(RunEntry::isDone)) {
+        if (created.filter(String::isEmpty).isPresent() && !anyHasArrived(entries)) {
             throw record.ambiguous(
                     "and has died after it created the table, which may lack its rows",
                     "Drop the table, and run the statement again. To leave it as it is, set " + RerunPolicy.SETTING

@@ -61,6 +61,11 @@ class LocalCommitTest extends CommitContract {
     }
 
     @Test
+    void soDoesOneThatMakesItsFolderFirst() throws IOException {
+        RandomRuns.check(-3, 2, this::newFixture, false);
+    }
+
+    @Test
     void anAppendUnderARunIdCreatesItsFolderInOneStepAndItsRetryCleansUp() throws IOException {
         RandomRuns.checkFirstAppend(this::newFixture);
     }
@@ -71,7 +76,7 @@ class LocalCommitTest extends CommitContract {
     }
 
     @Test
-    @KnownBug("run-decision")
+    @KnownBug(value = "run-decision", symptom = "[AMBIGUOUS_RERUN]")
     void theRetryOfAFoldersFirstWriteGoesOnAfterAnotherLoad() throws IOException {
         RandomRuns.checkFirstAppendBeforeAnotherLoad(this::newFixture);
     }

@@ -57,6 +57,7 @@ final class RandomRuns {
     /** Whether it tolerates a known bug: the retry of a folder's first write asks after another load. */
     private final boolean firstWriteMayAsk;
 
+    private boolean createsInOneStep = true;
     private FaultInjector injector = FaultInjector.none();
 
     private RandomRuns(CommitFixture fixture, boolean firstWriteMayAsk) {
@@ -70,6 +71,11 @@ final class RandomRuns {
      * @param stride how many calls lie between two kills, on average
      */
     static void check(long seed, int stride, Supplier<CommitFixture> fixtures) throws IOException {
+        check(seed, stride, fixtures, true);
+    }
+
+    /** @param createsInOneStep false for the way of a catalog's table, whose missing folder is made before its files arrive */
+    static void check(long seed, int stride, Supplier<CommitFixture> fixtures, boolean createsInOneStep) throws IOException {
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
         List<Write> program = IntStream.range(0, 3)
                 .mapToObj(number -> {
@@ -87,7 +93,9 @@ final class RandomRuns {
         for (int call = 0; wasKilled; call += 1 + random.nextInt(2 * stride - 1)) {
             Meanwhile meanwhile = Meanwhile.values()[random.nextInt(Meanwhile.values().length)];
             String trial = "seed %d: %s, killed at call %d, then %s".formatted(seed, program, call, meanwhile);
-            wasKilled = new RandomRuns(fixtures.get(), true).killAndRetry(seed >= 0, program, call, meanwhile, trial);
+            RandomRuns runs = new RandomRuns(fixtures.get(), true);
+            runs.createsInOneStep = createsInOneStep;
+            wasKilled = runs.killAndRetry(seed >= 0, program, call, meanwhile, trial);
         }
     }
 
@@ -269,9 +277,8 @@ final class RandomRuns {
         }
         FolderOutput whole = fixture.output().withStore(injector::around);
         FolderOutput inside = FolderOutput.of(fixture.hadoop(), fixture.out() + "/" + InPlaceOutput.NAME);
-        return write.kind == Kind.WHOLE
-                ? whole.asInSpark()
-                : new InPlaceOutput(whole, inside.withStore(injector::around), statement).creatingInOneStep();
+        InPlaceOutput inPlace = new InPlaceOutput(whole, inside.withStore(injector::around), statement);
+        return write.kind == Kind.WHOLE ? whole.asInSpark() : createsInOneStep ? inPlace.creatingInOneStep() : inPlace;
     }
 
     private static void finish(RunWrite run, List<DataFile> files) {
