@@ -31,4 +31,5 @@ These are open, and there was no time to try a fix. An independent test killed d
 ## An append that creates its table
 
 This is open. Spark plans `saveAsTable` in the mode append to a missing Delta or Iceberg table as `CREATE TABLE AS`, and the plan has no mode. Refusing that plan would refuse every creation.
+A second look, with a listener on Spark 4.3 and Delta, showed the same `CreateTableAsSelect` with the same fields for the modes append and errorifexists.
 The retry's error now says that the first try's rows may be there.

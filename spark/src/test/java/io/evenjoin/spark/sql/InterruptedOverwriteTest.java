@@ -903,7 +903,8 @@ class InterruptedOverwriteTest {
                         .parquet(warehouse.resolve(table).toString()))
                 .hasMessageContaining("[OUTPUT_EXISTS]");
         spark.conf().set("spark.sql.sources.partitionOverwriteMode", "dynamic");
-        assertThatThrownBy(() -> spark.sql(JOIN).write().mode("overwrite").insertInto(table)).hasMessageContaining("[OUTPUT_EXISTS]");
+        assertThatThrownBy(() -> spark.sql(JOIN).write().mode("overwrite").insertInto(table))
+                .hasMessageContaining("[OUTPUT_EXISTS]");
 
         assertThat(remade).isEmptyDirectory();
     }

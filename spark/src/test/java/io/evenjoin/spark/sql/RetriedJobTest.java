@@ -1083,9 +1083,14 @@ class RetriedJobTest {
 
     @Test
     void itDoesIfTheOthersHaveNotArrived() throws IOException {
-        String[] job = {"ALTER TABLE $t DROP IF EXISTS PARTITION (day = 1)", "INSERT INTO $t SELECT *, 1 + k % 2 FROM (" + ROWS + ")"};
+        String[] job = {
+            "ALTER TABLE $t DROP IF EXISTS PARTITION (day = 1)",
+            "INSERT INTO $t SELECT *, 1 + k % 2 FROM (" + ROWS + ")"
+        };
         run("", BY_DAY, "INSERT INTO $t VALUES (1, 7, 0)");
-        Path root = Path.of(URI.create(session("").table(table).inputFiles()[0])).getParent().getParent();
+        Path root = Path.of(URI.create(session("").table(table).inputFiles()[0]))
+                .getParent()
+                .getParent();
         Path obstacle = Files.createFile(root.resolve("day=2"));
         assertThatThrownBy(() -> run("monday", job)).hasMessageContaining("[COMMIT_UNKNOWN]");
         Files.delete(obstacle);

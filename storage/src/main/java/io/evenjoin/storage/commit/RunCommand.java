@@ -89,8 +89,8 @@ public record RunCommand(
                 List<RunEntry> entries = record.entries();
                 Set<String> present = requireNoOtherLoad(loads, earlier, entries);
                 for (RunEntry entry : entries) {
- requireAllOrNone(entry, earlier, present);
-}
+                    requireAllOrNone(entry, earlier, present);
+                }
                 writesAtStake(earlier, entries, present)
                         .forEach(write ->
                                 new ChangedInputs(record, attempt).of(write).ifPresent(this::refuseForInput));
@@ -191,7 +191,8 @@ public record RunCommand(
                 .filter(note -> note.sources().isBefore(entry.sources()))
                 .flatMap(note -> note.replaced().stream())
                 .toList();
-        Set<String> notArrived = entry.isDone() ? Set.of() : Set.copyOf(record.target().missingFiles(entry));
+        Set<String> notArrived =
+                entry.isDone() ? Set.of() : Set.copyOf(record.target().missingFiles(entry));
         Map<Boolean, List<String>> goes = entry.files().stream()
                 .filter(name -> !notArrived.contains(name))
                 .collect(Collectors.partitioningBy(name -> new Loads.File(name, name).isIn(emptied)));

@@ -75,7 +75,8 @@ final class RandomRuns {
     }
 
     /** @param createsInOneStep false for the way of a catalog's table, whose missing folder is made before its files arrive */
-    static void check(long seed, int stride, Supplier<CommitFixture> fixtures, boolean createsInOneStep) throws IOException {
+    static void check(long seed, int stride, Supplier<CommitFixture> fixtures, boolean createsInOneStep)
+            throws IOException {
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
         List<Write> program = IntStream.range(0, 3)
                 .mapToObj(number -> {
