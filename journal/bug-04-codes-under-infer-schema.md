@@ -1,4 +1,4 @@
-# Under `inferSchema`, a statement made numbers of codes
+# Under `inferSchema`, a statement makes numbers of codes
 
 **Found by** an independent test of the clients.
 
@@ -7,9 +7,9 @@ Without `inferSchema`, the greatest of the days `31122026` and `01012027` was th
 
 **Cause.** Spark has chosen the types before [the survey](bug-04-batch-reads-text-unchecked.md), which can only refuse a value, and refused just those with leading zeros. Digits of one width may be ordered, and that mark survives most functions.
 
-**Fix.** An exponent without a fraction or a sign, and a plus before ten digits or more, are errors too.
+**Attempt.** We refused an exponent without a fraction or a sign, and a plus before ten digits or more. An independent test then found `1e6` refused in JSON and in a column of measurements, so we took that back.
 
-**What is left.** Each further rule that we considered refuses ordinary work.
+**Still open.** Each other rule that we considered refuses ordinary work.
 
 | option | what it would refuse |
 | --- | --- |
@@ -17,6 +17,4 @@ Without `inferSchema`, the greatest of the days `31122026` and `01012027` was th
 | Order no digits, or none with leading zeros. | `day >= '20240201'`, or `hour >= '09'`. |
 | Drop the width at every function and union. | `substr(day, 1, 6) >= '202402'`, and a union of two such tables. |
 
-**Test.** `StatementInputsTest.sparksInferenceMakesNoNumberOfACode`, which failed without the fix. Two expected failures in that class show the rest.
-
-**Cost.** A column with a number such as `1e5` must be declared.
+**Test.** Two expected failures in `StatementInputsTest`. `aNumberMayHaveAnExponent` guards against the attempt.

@@ -33,8 +33,8 @@ final class DeclaredTypes {
 
     private static final Pattern NOT_FINITE = Pattern.compile("NaN|[-+]?Inf(inity)?");
 
-    /** Such as 007, 12E3 or a telephone number. As in the names of partitions, two digits such as 07 are a number. */
-    private static final Pattern CODE = Pattern.compile("0\\d{2,}|\\d+[eE]\\d+|\\+\\d{10,}");
+    /** As in the names of partitions, two digits such as 07 are a number. */
+    private static final Pattern PADDED_CODE = Pattern.compile("0\\d{2,}");
 
     /** Each holds the values of those before it. */
     private static final List<DataType> TIMES =
@@ -136,7 +136,7 @@ final class DeclaredTypes {
 
     /** Spark would read 1,5 as the decimal 15, round a number, cut a time off a date, and move a time that the clocks skip. */
     private boolean isExact(String text, Object valueInUtc, DataType type, Optional<TimePattern> pattern) {
-        if (areSparksGuess && CODE.matcher(text).matches()) {
+        if (areSparksGuess && PADDED_CODE.matcher(text).matches()) {
             return false;
         }
         if (type instanceof DecimalType decimal) {
