@@ -344,12 +344,21 @@ public final class NumbersAsText {
     }
 
     private boolean isConstantIn(String spelling, Expression operand) {
-        if (operand instanceof Literal text) {
-            String form = TextMark.spellingOf(String.valueOf(text.value()));
-            return form.equals(spelling) || (DATES.contains(form) && spelling.contains("-"));
+        if (operand instanceof CommonExpressionRef) {
+            return partsOf(operand).stream().anyMatch(part -> isConstantIn(spelling, part));
         }
-        return operand instanceof CommonExpressionRef
-                && partsOf(operand).stream().anyMatch(part -> isConstantIn(spelling, part));
+        return constantOf(operand)
+                .map(value -> TextMark.spellingOf(value.toString()))
+                .filter(form -> form.equals(spelling) || (DATES.contains(form) && spelling.contains("-")))
+                .isPresent();
+    }
+
+    private static Optional<Object> constantOf(Expression operand) {
+        try {
+            return operand.foldable() ? Optional.ofNullable(operand.eval(null)) : Optional.empty();
+        } catch (Exception notYetEvaluable) { // Scala throws checked exceptions without declaring them.
+            return Optional.empty();
+        }
     }
 
     private void requireUnmarked(Expression operand, String danger) {

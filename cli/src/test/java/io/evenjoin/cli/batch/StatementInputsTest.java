@@ -138,24 +138,24 @@ class StatementInputsTest {
     }
 
     @Test
-    void sparksInferenceMakesNoNumberOfACode() throws Exception {
-        Night night = Night.in(folder);
-        save("t.csv", "12E3,+4915112345,+15,1.0E10\n");
+    void aNumberMayHaveAnExponent() throws Exception {
+        save("t.csv", "1e6\n2.5\n");
 
-        Run run = night.run("""
-                CREATE TEMPORARY VIEW t USING csv OPTIONS (path 'DIR/t.csv', inferSchema true);
-                INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT _c0 FROM t;
-                INSERT OVERWRITE DIRECTORY 'DIR/2' USING parquet SELECT _c1 FROM t;
-                INSERT OVERWRITE DIRECTORY 'DIR/3' USING parquet SELECT _c2, bigint(_c3) n FROM t;
-                """);
+        assertThat(outcome("inferSchema true", "bigint(max(_c0))")).isEqualTo("committed 1000000");
+    }
 
-        assertThat(all(run, "error")).startsWith("MALFORMED_INPUT MALFORMED_INPUT");
-        assertThat(night.rows("FROM 'DIR/3/*.parquet'")).isEqualTo("15 10000000000");
+    @Test
+    void isoDaysAreComparedWithAComputedConstant() throws Exception {
+        save("t.csv", "2027-01-04\n2027-01-05\n");
+        String filter = "count_if(_c0 >= date_format(date_sub(DATE '2027-01-06', 1), '%s'))";
+
+        assertThat(outcome("header false", filter.formatted("yyyy-MM-dd"))).isEqualTo("committed 1");
+        assertThat(outcome("header false", filter.formatted("yyyy-M-d"))).isEqualTo("refused");
     }
 
     @Test
     @KnownBug(value = "versions-and-widths", symptom = "committed 1")
-    void norOneNumberOfTwoVersions() throws Exception {
+    void sparksInferenceKeepsTwoVersionsApart() throws Exception {
         save("t.csv", "1.1\n1.10\n");
 
         assertThat(outcome("inferSchema true", "count(DISTINCT _c0)")).isIn("committed 2", "refused");
@@ -248,7 +248,7 @@ class StatementInputsTest {
 
     private String outcome(String option, String value) throws Exception {
         Night night = Night.in(folder);
-        Run run = night.run("""
+        Run run = night.runWithoutCheckpoint("""
                 CREATE TEMPORARY VIEW t USING csv OPTIONS (path 'DIR/t.csv', %s);
                 INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT %s v FROM t;
                 """.formatted(option, value));

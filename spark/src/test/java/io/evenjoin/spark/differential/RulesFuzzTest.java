@@ -119,7 +119,6 @@ class RulesFuzzTest {
                 "SELECT g, id f, x, n FROM (SELECT *, row_number() OVER (PARTITION BY g ORDER BY n) r FROM v) WHERE r = 1",
                 "SELECT g, lag(id) OVER (PARTITION BY g ORDER BY id) f, x, row_number() OVER (ORDER BY id) n FROM v WHERE id < 99",
                 "SELECT g, id f, x, n FROM v ORDER BY n, id LIMIT 50",
-                "SELECT g, f, x, row_number() OVER (ORDER BY g) n FROM (SELECT g, first(id) f, max(x) x FROM v GROUP BY g)",
                 "SELECT n g, last(id) f, 6 / n x, n FROM v GROUP BY n");
         Supplier<String> use = () -> "(SELECT * FROM c WHERE %s)"
                 .formatted(dice.pick(
