@@ -38,7 +38,11 @@ final class ComputeOnce(spark: SparkSession) extends Rule[LogicalPlan] with Pred
     // Spark must see its aggregate, to make a join of it.
     case Subquery(_, true) => plan.transformDown { case use: Use => Parked(use) }
     case _: Subquery => plan.mapChildren(Parked)
-    case _ => apply(optimizedUpToHere(withoutOutermostUses(withoutIdleUses(unparked(plan)))))
+    case _ =>
+      val whole = unparked(plan)
+      val rest = withoutIdleUses(whole)
+      // An idle window reads all columns of the uses under it, until the optimizer has dropped it.
+      apply(optimizedUpToHere(if (countOfUses(rest) < countOfUses(whole)) rest else withoutOutermostUses(whole)))
   }
 
   /** A use that reads no column of its window keeps its own plan, and so the order that its rows had before. */
@@ -145,7 +149,9 @@ private object ComputeOnce {
 
   private def ordinals(plan: LogicalPlan, columns: AttributeSet): Seq[Int] = plan.output.indices.filter(i => columns.contains(plan.output(i)))
 
-  private def hasUses(plan: LogicalPlan): Boolean = plan.collectWithSubqueries { case _: Use | _: Parked => () }.nonEmpty
+  private def hasUses(plan: LogicalPlan): Boolean = countOfUses(plan) > 0
+
+  private def countOfUses(plan: LogicalPlan): Int = plan.collectWithSubqueries { case _: Use | _: Parked => () }.size
 
   /** Only one copy of a shared plan runs, so the uses in the others do not count. */
   private def withoutCopies(plan: LogicalPlan): LogicalPlan = {

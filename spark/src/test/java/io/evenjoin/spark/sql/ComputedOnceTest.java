@@ -189,6 +189,9 @@ class ComputedOnceTest {
     @ValueSource(strings = {"""
                 WITH c AS (SELECT k, a, row_number() OVER (PARTITION BY k ORDER BY a DESC) n FROM l)
                 SELECT * FROM (SELECT k, collect_list(n) FROM c GROUP BY k) JOIN c USING (k) WHERE n = 1""", """
+                WITH b AS (SELECT *, row_number() OVER (PARTITION BY k ORDER BY a) n FROM (SELECT *, 6 / day q FROM l)),
+                c AS (SELECT *, lag(a) OVER (PARTITION BY day ORDER BY a) unread FROM b)
+                SELECT count(*) FROM c x JOIN c y USING (a) WHERE x.n > 0 AND y.n > 0""", """
                 WITH c AS (SELECT day, first(a) f, 6 / min(day) q, min(day) m FROM l GROUP BY day)
                 SELECT x.q, y.f FROM c x JOIN c y USING (day) WHERE x.m <> 0""", """
                 WITH c AS (SELECT day, max_by(array(7)[day], a) f FROM l GROUP BY day)
@@ -214,6 +217,9 @@ class ComputedOnceTest {
                 SELECT path FROM (SELECT k, collect_list(id) path FROM c GROUP BY k) JOIN c USING (k) WHERE n = 1""", """
                 c AS (SELECT *, row_number() OVER (PARTITION BY k ORDER BY cost) n FROM steps)
                 SELECT path FROM (SELECT k, collect_list(id) path FROM c WHERE step < 4 GROUP BY k) JOIN c USING (k) WHERE n = 1""", """
+                b AS (SELECT *, row_number() OVER (PARTITION BY k ORDER BY cost) n FROM (SELECT * FROM clicks DISTRIBUTE BY k SORT BY k, id)),
+                c AS (SELECT *, lead(cost) OVER (PARTITION BY k ORDER BY cost) unread FROM b)
+                SELECT path FROM (SELECT k, collect_list(id) path FROM c GROUP BY k) JOIN c USING (k) WHERE n = 1""", """
                 c AS (SELECT k, max(step) last FROM steps GROUP BY k)
                 SELECT /*+ BROADCAST(c) */ collect_list(id) path FROM steps JOIN c USING (k) WHERE step < last GROUP BY k""", """
                 c AS (SELECT * FROM clicks ORDER BY k, id LIMIT 2500)
