@@ -37,7 +37,6 @@ Independent tests of retries, a recorder of random programs and our own sweep of
 | An overwrite emptied its target after its Delta input was renamed. | Only the rename of a table of files was noted. | So is that of a table format. | `aRunIdStopsTheRetryOfAnOverwriteWhoseInputWasRenamed` |
 | One append without the id turned the check off. | Its files were unknown. | It is noted for the session's run on that table, if there is just one. | `aWriteWithoutTheIdHidesNoLaterLoad` |
 | A session's repeat of an overwrite removed a later load. | Only other tries' notes counted. | A note has its statement's identity, and the same statement is checked against it. | `norDoesOneThatItsSessionRepeats` |
-| `DELETE ... WHERE day = 1` removed a later load. | No condition was understood. | Equalities with constants name a partition, which is checked if the job has gone on to append to it. | `aRunIdStopsTheRetryOfADeletionOfAPartition...` |
 | A retry dropped one day of a write of two, and then refused to write it. | The check assumed that the write would run again. | The drop is refused first. | `aRetryDoesNotDropOnePartitionOfAWriteOfSeveral` |
 | A job that added one row to its input lost all the others. | Any write counted as filling the input again. | A deletion of the whole input notes whether it has removed files that were not the run's. | `aRetryThatCannotFillItsTableAgainDoesNotEmptyIt`, `aRunIdStopsTheRetryOfAnOverwriteWhoseInputItFillsOnlyInPart` |
 | An overwrite emptied the table that the first try had created. | Only an earlier removal made it a retry. | An earlier write from the same folders does too. | `aRunIdStopsAnOverwriteOfTheTableThatItsFirstTry...` |
@@ -53,7 +52,7 @@ An independent test of these fixes then found six ordinary programs that they re
 | the rule | what it refused | now |
 | --- | --- | --- |
 | A session may not repeat an overwrite whose input it has left empty. | The first try of a loop, on a day without files. | It is gone. |
-| Every `DELETE` of a named partition is checked for other writers' files. | The retry of a `MERGE` without the id and a clean-up, since no note has the files of a write that comes before the session's first use of the id there. | Only a `DELETE` that an append follows is. |
+| A `DELETE` that names a partition by equalities is checked for other writers' files. | The retry of a `MERGE` without the id and a clean-up, since no note has the files of a write that comes before the session's first use of the id there. | It is gone. Checking only a `DELETE` that an append follows still refused a job with a `MERGE` before its reload, after the retry had emptied another table. |
 | Any deletion in the input of a write without the id counts. | The usual reload of a Delta day, if the job also expires old days of its input. | Only the removal of the whole input counts. |
 | Any deletion of another's files in an input that the run has added to counts. | The same expiry. | Likewise. |
 | A drop may not take only some files of a write. | The retry of an interrupted write whose other files had not arrived. | Only files that have arrived count. |
@@ -70,5 +69,6 @@ An independent test of these fixes then found six ordinary programs that they re
 - **An external input that is dropped.** Many jobs drop and define such a table in every run, and its files stay. A note of the drop would refuse them unless each definition were noted too. That was not tried.
 - **An input that is emptied without the id, or staged in a database that is dropped.** The first has no run, and the record of the second goes with the database's folder.
 - **A driver that dies in such a command** turns the check of its table off, since its files are not noted.
-- **The rows of any other `DELETE`,** or of a filter on other columns, cannot be told from files.
-- **A job that deletes other rows of its input than it has read is asked needlessly.** A sound fix must record which partitions each write has read, after pruning, for four kinds of table. It would loosen the check, so a mistake in it would lose rows.
+- **A `DELETE` with a condition.** Its check was tried twice and taken out, as the table above says. The rows of a filter on other columns than the partitions' cannot be told from files.
+- **A write without the id that comes first** has no run yet, so a later `TRUNCATE` of the retry takes its files for another writer's. Before, a second write without the id happened to hide that, by turning the check off.
+- **A job that deletes other rows of its input than it has read is asked needlessly.** The cheap rule, that only the removal of a whole input counts, was tried for writes without the id. An independent test then saw a job that moves one day from its input lose that day, so it was not extended to writes that are protected today. A sound fix must record which partitions each write has read, after pruning, for four kinds of table. It would loosen the check, so a mistake in it would lose rows.

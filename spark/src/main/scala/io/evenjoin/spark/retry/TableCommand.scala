@@ -11,16 +11,13 @@ import org.apache.spark.sql.catalyst.analysis.{ResolvedIdentifier, ResolvedTable
 import org.apache.spark.sql.catalyst.catalog.CatalogTable
 import org.apache.spark.sql.catalyst.catalog.CatalogTypes.TablePartitionSpec
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.getPartitionPathString
-import org.apache.spark.sql.catalyst.expressions.{Attribute, Cast, EqualNullSafe, EqualTo, Expression, Literal, PredicateHelper}
+import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression, Literal}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
-import org.apache.spark.sql.connector.write.RowLevelOperation
 import org.apache.spark.sql.execution.command.{AlterTableDropPartitionCommand, DropTableCommand, LoadDataCommand, TruncateTableCommand}
 import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCommand, SaveIntoDataSourceCommand}
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
-import org.apache.spark.sql.types.StringType
 import scala.jdk.CollectionConverters._
-import scala.util.Try
 
 /**
  * What an analysed command does to the rows of a table or folder.
@@ -33,12 +30,11 @@ private final case class TableCommand(
     creation: Option[TableCommand.Creation] = None)
 
 /** Hive's and Delta's commands, and one of Spark 4.1, are known by name. */
-private object TableCommand extends SQLConfHelper with PredicateHelper {
+private object TableCommand extends SQLConfHelper {
   /** Of a table of files. Hive's command defines the table before it writes. */
   final case class Creation(ifMissing: Boolean, definesFirst: Boolean)
 
   private val All = new Partitions(Seq("").asJava)
-  private val AnyRows = new SomeRows(Seq.empty[String].asJava)
   private val Creations = Set("CreateDataSourceTableAsSelectCommand", "CreateHiveTableAsSelectCommand", "SaveAsV1TableCommand")
 
   def of(plan: LogicalPlan): Option[TableCommand] = ofFiles.orElse(ofTableFormats).lift(plan)
@@ -72,38 +68,20 @@ private object TableCommand extends SQLConfHelper with PredicateHelper {
     case rows: AppendData => on(rows.table, new NoRows, Some(rows.query))
     case rows: OverwriteByExpression =>
       on(rows.table, if (rows.deleteExpr == Literal.TrueLiteral) replacement(rows.writeOptions) else written(Seq(rows.deleteExpr)), Some(rows.query))
-    case rows: RowLevelWrite =>
-      val deleted = if (rows.operation.command == RowLevelOperation.Command.DELETE) rowsWhere(rows.condition, rows.originalTable) else AnyRows
-      on(rows.originalTable, deleted, Some(rows.query))
+    case rows: RowLevelWrite => on(rows.originalTable, new SomeRows, Some(rows.query))
     case rows: V2WriteCommand => on(rows.table, if (rows.nodeName.contains("Dynamic")) written(Nil) else new NoRows, Some(rows.query))
     case replace: ReplaceTableAsSelect => on(replace.name, replacement(replace.writeOptions, conf.partitionOverwriteMode.toString), Some(replace.query))
     case create: CreateTableAsSelect => on(create.name, new NoRows, Some(create.query))
     case replace: ReplaceTable => on(replace.name, All)
     case truncate: TruncateTable => on(truncate.table, All)
     case truncate if truncate.nodeName == "TruncateDeltaTableCommand" => on(truncate, All)
-    case delete: DeleteFromTable => on(delete.table, if (delete.condition == Literal.TrueLiteral) All else rowsWhere(delete.condition, delete.table))
+    case delete: DeleteFromTable => on(delete.table, if (delete.condition == Literal.TrueLiteral) All else new SomeRows)
     case delta if delta.getClass.getName.matches("org\\.apache\\.spark\\.sql\\.delta\\.commands\\.(Delete|Update|MergeInto)Command") =>
       val table = field[LogicalPlan](delta, "target")
-      val removal =
-        if (delta.nodeName != "DeleteCommand") AnyRows
-        else field[Option[Expression]](delta, "condition").filter(_ != Literal.TrueLiteral).fold[Removal](All)(rowsWhere(_, table))
+      val deletesAll = delta.nodeName == "DeleteCommand" && field[Option[Expression]](delta, "condition").forall(_ == Literal.TrueLiteral)
       val source = if (delta.nodeName == "MergeIntoCommand") Some(field[LogicalPlan](delta, "source")) else None
       val root = SessionInputs.sourcesOf(table).folders.headOption
-      TableCommand(() => root.map(CommandTarget.ofDelta(_)), removal, source)
-  }
-
-  /** Equalities with constants name a partition. If their columns are not the partitions', no file lies in it. */
-  private def rowsWhere(condition: Expression, table: LogicalPlan): Removal = {
-    def named(column: Expression, value: Expression) = for {
-      stored <- table.output.find(_.semanticEquals(Some(column).collect { case cast: Cast => cast.child }.getOrElse(column))) if value.foldable
-      text <- Try(Cast(value, StringType, Some(conf.sessionLocalTimeZone)).eval().toString).toOption
-    } yield getPartitionPathString(stored.name, text)
-    val parts = splitConjunctivePredicates(condition).map {
-      case equality @ (_: EqualTo | _: EqualNullSafe) =>
-        named(equality.children.head, equality.children.last).orElse(named(equality.children.last, equality.children.head))
-      case _ => None
-    }
-    if (parts.contains(None)) AnyRows else new SomeRows(Seq(parts.flatten.mkString("/")).asJava)
+      TableCommand(() => root.map(CommandTarget.ofDelta(_)), if (deletesAll) All else new SomeRows, source)
   }
 
   private def insert(target: Option[CommandTarget], query: LogicalPlan, named: TablePartitionSpec, overwrites: Boolean, isDynamic: => Boolean) = {

@@ -1161,6 +1161,15 @@ class RetriedJobTest {
     }
 
     @Test
+    @KnownBug(value = "retry-loses-rows-by-a-command", symptom = "another writer")
+    void aRetryMayTruncateWhatItHasWrittenBeforeItSetItsId() {
+        String[] job = {CREATE, "INSERT INTO $t VALUES (1, 7)", "SET spark.evenjoin.runId=monday", "TRUNCATE TABLE $t"};
+        run("", job);
+
+        assertThat(catchThrowable(() -> run("", job))).isNull();
+    }
+
+    @Test
     void aWriteWithoutTheIdHidesNoLaterLoad() {
         run("", CREATE);
         run("monday", "TRUNCATE TABLE $t", "RESET spark.evenjoin.runId", "INSERT INTO $t" + WITHOUT_JOIN);

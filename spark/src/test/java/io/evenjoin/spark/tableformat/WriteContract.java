@@ -165,23 +165,6 @@ abstract class WriteContract extends CommitContract {
     }
 
     @Test
-    void aRunIdStopsTheRetryOfADeletionOfAPartitionOnlyIfThatHasALaterLoad() {
-        Lake.Table table = lake.table("reloaded");
-        lake.stock.sql(table.text("CREATE TABLE $t (a LONG, day INT) $using PARTITIONED BY (day)"));
-        String insert = "INSERT INTO $t VALUES (%d, %d)";
-        String job = "DELETE FROM $t WHERE DAY = '1'; RESET spark.evenjoin.runId; " + insert.formatted(1, 1);
-        runUnder("monday", table, job);
-        runUnder("", table, insert.formatted(2, 2));
-        runUnder("monday", table, job);
-        runUnder("", table, insert.formatted(3, 1));
-
-        assertThatThrownBy(() -> runUnder("monday", table, job))
-                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "another writer");
-
-        assertThat(lake.newSession().table(table.name).count()).isEqualTo(3);
-    }
-
-    @Test
     void aRunIdLetsARetryDeleteWhatItHasWrittenWithoutTheId() {
         Lake.Table table = lake.table("cleaned");
         lake.stock.sql(table.text("CREATE TABLE $t (a LONG, day INT) $using PARTITIONED BY (day)"));
@@ -247,7 +230,7 @@ abstract class WriteContract extends CommitContract {
 
     @Test
     @KnownBug("retry-loses-rows-by-a-command")
-    void theRetryOfADeletionByAnotherConditionLeavesALaterLoad() {
+    void theRetryOfADeletionByAConditionLeavesALaterLoad() {
         Lake.Table table = lake.table("deleted_again");
         lake.stock.sql(table.text("CREATE TABLE $t $using AS SELECT 5L AS a"));
         runUnder("monday", table, "DELETE FROM $t WHERE a > 0");

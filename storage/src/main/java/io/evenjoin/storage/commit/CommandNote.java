@@ -13,7 +13,7 @@ import java.util.Set;
  * A {@link RunCommand} in a {@link RunRecord}. Its fields are stored as JSON, under the rules of {@link StoredManifest}.
  *
  * @param attempt the id of its try
- * @param statement equal for two overwrites by the same rows or two deletions of the same partition, or "" if that is not known
+ * @param statement equal for two overwrites by the same rows, or "" if that is not known
  * @param hasId false if the run's session had unset the id for it
  * @param removes whether it has removed rows, or was about to
  * @param removesOthers whether the run has added to the target, and this has removed all its rows, also those of others

@@ -45,8 +45,8 @@ public record RunCommand(
     /** Those of the partitions that it writes, or those that pass a filter on these columns. */
     public record WrittenPartitions(List<String> filteredColumns) implements Removal {}
 
-    /** Those that pass a condition, which all rows of the named partitions do. */
-    public record SomeRows(List<String> named) implements Removal {}
+    /** Some rows of any partition. */
+    public record SomeRows() implements Removal {}
 
     /**
      * What the target had before the command.
@@ -79,9 +79,6 @@ public record RunCommand(
             notes.forEach(attempt::learnFilesOf);
             List<CommandNote> earlier =
                     notes.stream().filter(note -> !note.isOf(attempt)).toList();
-            if (removal instanceof SomeRows rows) {
-                requireNoLossOfReload(loads, rows, earlier);
-            }
             if (removal instanceof NoRows || removal instanceof SomeRows) {
                 return;
             }
@@ -129,7 +126,7 @@ public record RunCommand(
                     : !(removal instanceof NoRows);
             record.add(new CommandNote(
                     attempt.id(),
-                    identity(),
+                    statement,
                     true,
                     RunSources.now(sources),
                     removes,
@@ -201,35 +198,6 @@ public record RunCommand(
                     "and this statement would delete a part of a later statement's rows, which a retry cannot write again by itself",
                     REMEDY);
         }
-    }
-
-    /**
-     * A job reloads a partition by a DELETE and an append without the id. Any other DELETE may follow such a write of this
-     * try, whose files no note has.
-     */
-    private void requireNoLossOfReload(Loads loads, SomeRows rows, List<CommandNote> earlier) throws IOException {
-        for (CommandNote deletion : earlier) {
-            if (rows.named().isEmpty() || !deletion.statement().equals(identity())) {
-                continue;
-            }
-            Set<String> files =
-                    namesOf(loads.since(deletion.position()).stream().filter(file -> file.isIn(rows.named())));
-            List<CommandNote> reloads = earlier.stream()
-                    .filter(note -> !note.hasId() && !Collections.disjoint(files, note.files()))
-                    .toList();
-            if (!reloads.isEmpty() && !record.hasUnrecordedWrite()) {
-                files.stream()
-                        .filter(file -> attempt.noteOf(file).isEmpty())
-                        .findFirst()
-                        .ifPresent(this::refuseForFile);
-            }
-            reloads.forEach(reload ->
-                    new ChangedInputs(record, attempt).of(reload.sources()).ifPresent(this::refuseForInput));
-        }
-    }
-
-    private String identity() {
-        return removal instanceof SomeRows rows ? String.join(" ", rows.named()) : statement;
     }
 
     private void refuseForFile(String file) {
