@@ -17,4 +17,4 @@ Without `inferSchema`, the greatest of the days `31122026` and `01012027` was th
 | Order no digits, or none with leading zeros. | `day >= '20240201'`, or `hour >= '09'`. |
 | Drop the width at every function and union. | `substr(day, 1, 6) >= '202402'`, and a union of two such tables. |
 
-**Test.** Two expected failures in `StatementInputsTest`. `aNumberMayHaveAnExponent` guards against the attempt.
+**Test.** Three expected failures in `StatementInputsTest`. `aNumberMayHaveAnExponent` guards against the attempt.

@@ -12,3 +12,5 @@ All ran on Spark 4.3, on four shared cores. The last two rows had [the first fix
 
 In that one case, Spark finished and evenjoin failed with a division by zero, in a group that a join drops. The seed passed when it was replayed, on a later build.
 Stock Spark alone failed on that query in 18 of 30 runs over a similar table, so we take it for [a race between stages](../errors-in-conditions.md#where-spark-may-still-finish-and-we-fail), which is a known issue.
+
+`RulesFuzzTest` now also uses a window over a `first` twice. At first that was one more choice among its operators, and passed. But a further choice changes the queries of CI's seeds, and might draw one with that race. So it is now an extra query at the end of each case.

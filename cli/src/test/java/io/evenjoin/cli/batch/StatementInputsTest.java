@@ -162,6 +162,15 @@ class StatementInputsTest {
     }
 
     @Test
+    @KnownBug(value = "versions-and-widths", symptom = "committed 12000.0 4915112345")
+    void andKeepsCodesAsTheyAre() throws Exception {
+        save("t.csv", "12E3,+4915112345\n");
+
+        assertThat(outcome("inferSchema true", "concat_ws(' ', string(_c0), string(_c1))"))
+                .isIn("committed 12E3 +4915112345", "refused");
+    }
+
+    @Test
     @KnownBug(value = "versions-and-widths", symptom = "committed 9")
     void digitsThatHaveLostTheirWidthAreNotOrderedAsText() throws Exception {
         save("t.csv", "09\n10\n");

@@ -33,6 +33,9 @@ class RulesFuzzTest {
             "ExistingRDD",
             "as of");
 
+    private static final String WINDOW_OVER_FIRST =
+            "SELECT g, f, x, row_number() OVER (ORDER BY g) n FROM (SELECT g, first(id) f, max(x) x FROM v GROUP BY g)";
+
     private final Set<String> reached = ConcurrentHashMap.newKeySet();
 
     @TempDir
@@ -92,6 +95,8 @@ class RulesFuzzTest {
         String stream = stream(dice);
         sessions.set("spark.sql.shuffle.partitions", "1");
         assertSame(stream, sessions.ofStream("t", stream, false), sessions.ofStream("t", stream, true));
+        String stacked = usedTwice(dice, WINDOW_OVER_FIRST);
+        assertSame(stacked, sessions.ofStock(stacked), sessions.ofOurs(stacked, dice.oneIn(4)));
     }
 
     /** The view v has t's rows, from a cache, a checkpoint, a persisted RDD or a glob. */
@@ -110,7 +115,6 @@ class RulesFuzzTest {
         });
     }
 
-    /** Each use has its own columns and filter. */
     private static String usedTwice(Dice dice) {
         String picked = dice.pick(
                 "SELECT g, first(id) f, max(x) x, sum(n) n FROM v GROUP BY g",
@@ -120,6 +124,11 @@ class RulesFuzzTest {
                 "SELECT g, lag(id) OVER (PARTITION BY g ORDER BY id) f, x, row_number() OVER (ORDER BY id) n FROM v WHERE id < 99",
                 "SELECT g, id f, x, n FROM v ORDER BY n, id LIMIT 50",
                 "SELECT n g, last(id) f, 6 / n x, n FROM v GROUP BY n");
+        return usedTwice(dice, picked);
+    }
+
+    /** Each use has its own columns and filter. */
+    private static String usedTwice(Dice dice, String picked) {
         Supplier<String> use = () -> "(SELECT * FROM c WHERE %s)"
                 .formatted(dice.pick(
                         "true",
