@@ -1015,6 +1015,21 @@ class RetriedJobTest {
         assertThat(total()).isEqualTo(107);
     }
 
+    /** The statements are those of the loop in the next test, so no rule can pass both. */
+    @Test
+    @KnownBug("retry-loses-rows-by-a-command")
+    void aRetryWithinItsSessionDoesNotRepeatOneWhoseInputItHasEmptied() {
+        createWithSparksCommit();
+        SparkSession spark = session("monday");
+        String load = "INSERT OVERWRITE $t TABLE $t_in";
+        run(spark, CREATE.replace("$t", "$t_in"), "INSERT INTO $t_in VALUES (1, 7)", load, "TRUNCATE TABLE $t_in");
+        Validate.validState(total() == 7);
+
+        Throwable unused = catchThrowable(() -> run(spark, load));
+
+        assertThat(total()).isEqualTo(7);
+    }
+
     @Test
     void aLoopRepeatsSuchAnOverwriteOnADayWithoutRows() {
         createWithSparksCommit();
