@@ -687,6 +687,7 @@ One entry for each bug:
 - [A node whose folder was replaced could not be stopped](bug-04-node-without-its-lock.md)
 - [A file whose length the disk failed to tell was skipped](bug-04-file-listed-as-empty.md)
 - [After an upgrade, a batch succeeded over a part of its append](bug-04-upgraded-rerun-over-a-part.md)
+- [Five bugs that were still open after the last checks of 0.4](bug-04-last-finds.md)
 - [On Spark 3.5, a dynamic overwrite of a Delta partition of timestamps kept the old rows](bug-new-delta-3-shifts-partition-timestamps.md)
 - [A late drop of an emptied partition hid a committed append](bug-new-late-drop-of-a-partition.md)
 - [A small write lost its commit, or its second attempt, once it was planned again](bug-new-replanned-insert.md)
