@@ -8,6 +8,7 @@ import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.commons.lang3.Validate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -151,6 +152,18 @@ class StatementInputsTest {
 
         assertThat(outcome("header false", filter.formatted("yyyy-MM-dd"))).isEqualTo("committed 1");
         assertThat(outcome("header false", filter.formatted("yyyy-M-d"))).isEqualTo("refused");
+    }
+
+    @Test
+    @KnownBug(value = "last-finds", symptom = "refused")
+    void andWithOneThatOnlyTheOptimizerComputes() throws Exception {
+        save("t.csv", "2027-01-04\n2027-01-05\n");
+        String filter = "count_if(_c0 >= %s)";
+        Validate.validState(
+                outcome("header false", filter.formatted("'2027-01-05'")).equals("committed 1"));
+
+        assertThat(outcome("header false", filter.formatted("left('2027-01-05 03:00', 10)")))
+                .isEqualTo("committed 1");
     }
 
     @Test

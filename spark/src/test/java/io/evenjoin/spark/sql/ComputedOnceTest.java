@@ -9,6 +9,7 @@ import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.lang3.Validate;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -130,6 +131,21 @@ class ComputedOnceTest {
         String query = "SELECT e FROM picked JOIN (SELECT k, first(x) d FROM t GROUP BY k) USING (k, d)";
 
         assertThat(spark.sql(query).collectAsList()).hasSize(GROUPS);
+    }
+
+    @Test
+    @KnownBug("last-finds")
+    void soDoTwoUsesOfWhichOnlyOneReadsAFurtherWindow() {
+        spark.conf().set("spark.sql.ansi.enabled", true);
+        Dataset<Row> clicks = spark.sql("SELECT k, string(x) id, string(k) day, x cost, y page FROM t");
+        spark.createDataFrame(clicks.rdd(), clicks.schema().asNullable()).createOrReplaceTempView("clicks");
+        String query = """
+                WITH a AS (SELECT *, row_number() OVER (PARTITION BY k ORDER BY int(day)) n FROM clicks),
+                  b AS (SELECT *, lag(cost) OVER (PARTITION BY k ORDER BY id) earlier FROM a)
+                SELECT x.%s, y.page FROM b x JOIN b y USING (id, n)""";
+        Validate.validState(spark.sql(query.formatted("cost")).collectAsList().size() == 900);
+
+        assertThat(spark.sql(query.formatted("earlier")).collectAsList().size()).isEqualTo(900);
     }
 
     @Test

@@ -488,6 +488,26 @@ class RetriedJobTest {
         assertAsks(append.formatted(2));
     }
 
+    @Test
+    @KnownBug(value = "last-finds", symptom = "200L")
+    void aRetryDoesNotBringBackAPartitionThatWasWrittenByItsPath() {
+        Runnable job = () -> {
+            SparkSession spark = session("monday");
+            spark.sql(ROWS).write().mode("append").parquet(folder + "/t/day=2");
+            spark.sql("SELECT *, 1 day FROM (" + ROWS + ")")
+                    .write()
+                    .mode("overwrite")
+                    .partitionBy("day")
+                    .parquet(folder + "/t");
+        };
+        job.run();
+        Validate.validState(session("").read().parquet(folder + "/t").count() == 100);
+
+        Throwable unused = catchThrowable(job::run);
+
+        assertThat(session("").read().parquet(folder + "/t").count()).isEqualTo(100);
+    }
+
     /** A driver that dies just after its commit has not yet written the receipt. */
     @Test
     @KnownBug("moved-before-its-receipt")
