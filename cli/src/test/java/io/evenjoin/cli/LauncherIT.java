@@ -171,6 +171,27 @@ class LauncherIT {
     }
 
     /** A job that a shell started in the background, as CI may be, would inherit that SIGINT is ignored. */
+    /** These settings make Spark take its own executor for lost at once, as it does after a pause of two minutes. */
+    @Test
+    void aJobOnOneMachineOutlivesItsMissedHeartbeats() throws Exception {
+        Files.writeString(work.path("night.txt"), """
+                INSERT OVERWRITE DIRECTORY '%s' USING parquet
+                SELECT length(java_method('java.lang.Thread', 'sleep', 4000L + id)) slept FROM range(1);
+                """.formatted(work.out()));
+        ProcessBuilder batch = join().command(
+                        LAUNCHER.toString(),
+                        "batch",
+                        "night.txt",
+                        "--master=local[2]",
+                        "--conf=spark.executor.heartbeatInterval=20ms",
+                        "--conf=spark.storage.blockManagerHeartbeatTimeoutMs=20ms",
+                        "--conf=spark.network.timeoutInterval=20ms");
+
+        finish(batch.start()).succeeded();
+
+        assertThat(work.rows()).hasSize(1);
+    }
+
     private ProcessBuilder join(String... options) throws IOException {
         ProcessBuilder join = new ProcessBuilder(
                 "env",

@@ -92,22 +92,24 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             entry("spark.speculation.efficiency.enabled", "false"),
             entry(Setting.MIN_WORKERS.key(), Quorum.MAJORITY));
 
-    private static final Map<String, String> EMBEDDED = Map.of(
-            "spark.driver.host", "127.0.0.1",
+    private static final Map<String, String> EMBEDDED = Map.ofEntries(
+            entry("spark.driver.host", "127.0.0.1"),
             // The machine's other users can reach loopback too. Spark makes up the secret, and keeps it in memory.
-            "spark.authenticate", "true",
+            entry("spark.authenticate", "true"),
             // Each of several commands on one machine takes the next free port.
-            "spark.driver.port", "15800",
-            "spark.blockManager.port", "16000",
-            "spark.port.maxRetries", "199",
+            entry("spark.driver.port", "15800"),
+            entry("spark.blockManager.port", "16000"),
+            entry("spark.port.maxRetries", "199"),
             // After a task has run out of heap, Spark would end the executor's process, which here is the command's.
-            "spark.executor.killOnFatalError.depth", "0",
+            entry("spark.executor.killOnFatalError.depth", "0"),
             // Heartbeats carry the progress of running tasks.
-            "spark.executor.heartbeatInterval", "1s",
+            entry("spark.executor.heartbeatInterval", "1s"),
+            // After a long pause, a local executor cannot register again. Spark would end the process for that, with code 56.
+            entry("spark.executor.heartbeat.maxFailures", String.valueOf(Integer.MAX_VALUE)),
             // Nothing crosses the network, so its native library and a thread for each core would only take time.
-            "spark.io.mode.default", "NIO",
-            "spark.rpc.io.threads", "1",
-            "spark.shuffle.io.threads", "1");
+            entry("spark.io.mode.default", "NIO"),
+            entry("spark.rpc.io.threads", "1"),
+            entry("spark.shuffle.io.threads", "1"));
 
     private static final Map<String, String> ON_YARN = Map.of(
             // The containers' logs would otherwise be as silent as the command line.
