@@ -104,7 +104,8 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             entry("spark.executor.killOnFatalError.depth", "0"),
             // Heartbeats carry the progress of running tasks.
             entry("spark.executor.heartbeatInterval", "1s"),
-            // After a long pause, a local executor cannot register again. Spark would end the process for that, with code 56.
+            // After a long pause, a local executor cannot register again. Spark would end the process for that, with
+            // code 56.
             entry("spark.executor.heartbeat.maxFailures", String.valueOf(Integer.MAX_VALUE)),
             // Nothing crosses the network, so its native library and a thread for each core would only take time.
             entry("spark.io.mode.default", "NIO"),

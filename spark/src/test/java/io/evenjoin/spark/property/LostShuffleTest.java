@@ -107,7 +107,8 @@ class LostShuffleTest {
         spark = SparkSession.builder()
                 .master("local[1]")
                 .config("spark.log.level", "OFF")
-                // A local executor that Spark has taken for lost cannot register again, and would end this JVM ten minutes later.
+                // A local executor that Spark has taken for lost cannot register again, and would end this JVM ten
+                // minutes later.
                 .config("spark.executor.heartbeat.maxFailures", Integer.MAX_VALUE)
                 .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
                 .config("spark.sql.shuffle.partitions", 6)
