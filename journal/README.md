@@ -492,6 +492,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [What the first fixes of 0.4 cost](runs/cost-of-0.4.md)
 - [What the second fixes of 0.4 cost](runs/cost-of-0.4-second.md)
 - [What the third fixes of 0.4 cost](runs/cost-of-0.4-third.md)
+- [The recorded check of the promises, repeated after the last fixes](runs/promise-check-0.4.md)
 - [What the last fixes of 0.4 cost](runs/cost-of-0.4-last.md)
 
 One entry for each bug:
