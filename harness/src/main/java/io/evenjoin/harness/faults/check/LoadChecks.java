@@ -46,14 +46,16 @@ final class LoadChecks {
 
     /** A statement reports nothing, so there is only the event log. */
     static Stream<String> unevenStatements(History history) {
-        int workers = history.setup().workers().size();
+        int machines = history.setup().workers().size();
         return StatementUnderFaults.ours(history)
-                .filter(tested -> each(tested.execution().loggedLoads().rows()).sum() >= MIN_AVERAGE_ROWS * workers
-                        && ratio(tested, workers) > MAX_RATIO)
+                .filter(tested -> each(tested.execution().loggedLoads().rows()).sum()
+                                >= MIN_AVERAGE_ROWS
+                                        * tested.execution().request().executorsAtStart(machines)
+                        && ratio(tested, machines) > MAX_RATIO)
                 .map(tested -> "%s has a load ratio of %.2f: %s"
                         .formatted(
                                 tested,
-                                ratio(tested, workers),
+                                ratio(tested, machines),
                                 tested.execution().loggedLoads()));
     }
 
@@ -65,9 +67,13 @@ final class LoadChecks {
                         .formatted(tested, tested.execution().loggedLoads().standstillMillis()));
     }
 
-    /** The bound is promised for our write. Under dynamic allocation, no worker is sure to be up throughout. */
-    static double ratio(StatementUnderFaults tested, int workers) {
+    /**
+     * The bound is promised for our write. Under dynamic allocation, no worker is sure to be up throughout. A spare
+     * machine is no further worker, since it gets an executor only in the place of one that is lost.
+     */
+    static double ratio(StatementUnderFaults tested, int machines) {
         Execution execution = tested.execution();
+        int workers = execution.request().executorsAtStart(machines);
         long struck = tested.faults().stream()
                 .flatMap(fault -> fault.machines().stream())
                 .distinct()

@@ -301,6 +301,28 @@ class StatementChecksTest {
     }
 
     @Test
+    void averagesOverTheExecutorsThatTheApplicationMayHaveAtOnce() {
+        settings = Map.of(SqlRequest.MOST_CORES, "3");
+        execute(SPARK_WITH_JAR, WRITE, 0, 10, WRITTEN, INNER)
+                .fault(5, 6, KILL, "stock-w1")
+                .audit(11, INNER, "a");
+        builder.loggedLoads.rows().putAll(Map.of("w2", 200_000L, "w3", 60_000L, "w4", 40_000L));
+        assertBroken();
+        builder.loggedLoads.rows().put("w2", 201_000L);
+        assertBroken(Promise.EVEN_LOAD);
+    }
+
+    @Test
+    void acceptsTheOneSurvivorOfTwoExecutorsDoingEverything() {
+        settings = Map.of(SqlRequest.MOST_CORES, "2");
+        execute(SPARK_WITH_JAR, WRITE, 0, 10, WRITTEN, INNER)
+                .fault(5, 6, KILL, "stock-w1")
+                .audit(11, INNER, "a");
+        builder.loggedLoads.rows().put("w2", 2_000_000L);
+        assertBroken();
+    }
+
+    @Test
     void catchesAnUnevenWrite() {
         execute(SPARK_WITH_JAR, WRITE, 0, 10, WRITTEN, INNER).audit(11, INNER, "a");
         builder.loggedLoads.rows().putAll(Map.of("w1", 400_000L, "w2", 400_000L, "w3", 400_000L));
