@@ -170,7 +170,6 @@ class LauncherIT {
                 .isEqualTo("--nulls-equal\n");
     }
 
-    /** A job that a shell started in the background, as CI may be, would inherit that SIGINT is ignored. */
     /** These settings make Spark take its own executor for lost at once, as it does after a pause of two minutes. */
     @Test
     void aJobOnOneMachineOutlivesItsMissedHeartbeats() throws Exception {
@@ -192,6 +191,7 @@ class LauncherIT {
         assertThat(work.rows()).hasSize(1);
     }
 
+    /** A job that a shell started in the background, as CI may be, would inherit that SIGINT is ignored. */
     private ProcessBuilder join(String... options) throws IOException {
         ProcessBuilder join = new ProcessBuilder(
                 "env",
