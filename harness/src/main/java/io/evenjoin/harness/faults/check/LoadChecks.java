@@ -74,12 +74,17 @@ final class LoadChecks {
     static double ratio(StatementUnderFaults tested, int machines) {
         Execution execution = tested.execution();
         int workers = execution.request().executorsAtStart(machines);
-        long struck = tested.faults().stream()
+        List<String> struck = tested.faults().stream()
                 .flatMap(fault -> fault.machines().stream())
                 .distinct()
+                .toList();
+        long spare = struck.stream()
+                .filter(machine -> !execution.loggedLoads().rows().containsKey(machine))
+                .limit(machines - workers)
                 .count();
+        long lost = struck.size() - spare;
         return execution.writtenByUs() && !execution.request().allocatesDynamically()
-                ? ratio(workers, workers - struck - execution.request().heldExecutors(), execution.loggedLoads())
+                ? ratio(workers, workers - lost - execution.request().heldExecutors(), execution.loggedLoads())
                 : 0;
     }
 

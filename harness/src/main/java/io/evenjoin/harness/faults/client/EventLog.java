@@ -79,6 +79,7 @@ public record EventLog(Path folder) {
         Map<Integer, Integer> rddByStage = new HashMap<>();
         Map<Task, Attempt> attempts = new HashMap<>();
         Standstills standstills = new Standstills();
+        Map<String, Long> rows = new TreeMap<>();
         String run = "";
         try (BufferedReader lines = Files.newBufferedReader(log)) {
             // A program that halts may leave half a line.
@@ -95,6 +96,9 @@ public record EventLog(Path folder) {
                     }
                     run = ofEvent;
                     rddByStage.put(event.at("/Stage Info/Stage ID").asInt(), lastRdd(event));
+                }
+                if (event.path("Event").asText().equals("SparkListenerExecutorAdded")) {
+                    rows.put(event.at("/Executor Info/Host").asText(), 0L);
                 }
                 Integer rdd = rddByStage.get(event.path("Stage ID").asInt(-1));
                 if (rdd != null && event.has("Task End Reason")) {
@@ -113,8 +117,9 @@ public record EventLog(Path folder) {
                 .collect(toSet());
         attempts.keySet().removeIf(task -> !working.contains(task.rdd()));
         Collection<Attempt> all = attempts.values();
+        rows.putAll(byHost(all, Attempt::rows));
         return new LoggedLoads(
-                byHost(all, Attempt::rows),
+                rows,
                 byHost(all, Attempt::bytes),
                 all.stream().anyMatch(Attempt::scannedAndWrote),
                 standstills.longestMillis());

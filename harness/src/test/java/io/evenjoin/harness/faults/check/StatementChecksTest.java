@@ -306,7 +306,7 @@ class StatementChecksTest {
         execute(SPARK_WITH_JAR, WRITE, 0, 10, WRITTEN, INNER)
                 .fault(5, 6, KILL, "stock-w1")
                 .audit(11, INNER, "a");
-        builder.loggedLoads.rows().putAll(Map.of("w2", 200_000L, "w3", 60_000L, "w4", 40_000L));
+        builder.loggedLoads.rows().putAll(Map.of("stock-w1", 0L, "w2", 200_000L, "w3", 60_000L, "w4", 40_000L));
         assertBroken();
         builder.loggedLoads.rows().put("w2", 201_000L);
         assertBroken(Promise.EVEN_LOAD);
@@ -318,8 +318,19 @@ class StatementChecksTest {
         execute(SPARK_WITH_JAR, WRITE, 0, 10, WRITTEN, INNER)
                 .fault(5, 6, KILL, "stock-w1")
                 .audit(11, INNER, "a");
-        builder.loggedLoads.rows().put("w2", 2_000_000L);
+        builder.loggedLoads.rows().putAll(Map.of("stock-w1", 0L, "w2", 2_000_000L));
         assertBroken();
+    }
+
+    @Test
+    void theLossOfASpareMachineExcusesNothing() {
+        settings = Map.of(SqlRequest.MOST_CORES, "3");
+        execute(SPARK_WITH_JAR, WRITE, 0, 10, WRITTEN, INNER)
+                .fault(5, 6, KILL, "stock-w1")
+                .audit(11, INNER, "a");
+        builder.loggedLoads.rows().putAll(Map.of("w2", 400_000L, "w3", 400_000L, "w4", 400_000L));
+        builder.loggedLoads.bytes().putAll(Map.of("w2", 8L, "w3", 1L, "w4", 1L));
+        assertBroken(Promise.EVEN_LOAD);
     }
 
     @Test

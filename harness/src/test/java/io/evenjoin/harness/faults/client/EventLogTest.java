@@ -36,6 +36,18 @@ class EventLogTest {
         assertThat(log.loadsOfLine(2).rows()).isEqualTo(Map.of("a", 20L));
     }
 
+    @Test
+    void anExecutorThatDidNothingHasNoRows() throws IOException {
+        EventLog log = log(executor("a"), executor("b"), stage(1, "x", ""), task(1, "a", 500, 10));
+
+        assertThat(log.loads().rows()).isEqualTo(Map.of("a", 500L, "b", 0L));
+    }
+
+    private static String executor(String host) {
+        return """
+                {"Event": "SparkListenerExecutorAdded", "Executor Info": {"Host": "%s"}}""".formatted(host);
+    }
+
     private EventLog log(String... events) throws IOException {
         Files.write(folder.resolve("log"), List.of(events));
         return new EventLog(folder);
