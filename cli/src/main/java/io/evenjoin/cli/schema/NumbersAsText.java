@@ -347,18 +347,10 @@ public final class NumbersAsText {
         if (operand instanceof CommonExpressionRef) {
             return partsOf(operand).stream().anyMatch(part -> isConstantIn(spelling, part));
         }
-        return constantOf(operand)
+        return Constants.valueOf(operand)
                 .map(value -> TextMark.spellingOf(value.toString()))
                 .filter(form -> form.equals(spelling) || (DATES.contains(form) && spelling.contains("-")))
                 .isPresent();
-    }
-
-    private static Optional<Object> constantOf(Expression operand) {
-        try {
-            return operand.foldable() ? Optional.ofNullable(operand.eval(null)) : Optional.empty();
-        } catch (Exception notYetEvaluable) { // Scala throws checked exceptions without declaring them.
-            return Optional.empty();
-        }
     }
 
     private void requireUnmarked(Expression operand, String danger) {

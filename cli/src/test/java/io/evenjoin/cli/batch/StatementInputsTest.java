@@ -8,7 +8,6 @@ import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.apache.commons.lang3.Validate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -155,15 +154,18 @@ class StatementInputsTest {
     }
 
     @Test
-    @KnownBug(value = "last-finds", symptom = "refused")
     void andWithOneThatOnlyTheOptimizerComputes() throws Exception {
-        save("t.csv", "2027-01-04\n2027-01-05\n");
-        String filter = "count_if(_c0 >= %s)";
-        Validate.validState(
-                outcome("header false", filter.formatted("'2027-01-05'")).equals("committed 1"));
+        save("t.csv", "2001-01-04\n2001-01-05\n");
+        String counts = """
+                concat(count_if(_c0 >= left('2001-01-05 03:00', 10)),
+                  count_if(_c0 >= date_format(to_date('20010105', 'yyyyMMdd'), 'yyyy-MM-dd')),
+                  count_if(_c0 < date_format(now() - INTERVAL 4 DAYS, 'yyyy-MM-dd')),
+                  count_if(_c0 >= nullif(lpad('001-01-05', 10, '2'), '')),
+                  count_if(_c0 >= (SELECT '2001-01-05')))""";
 
-        assertThat(outcome("header false", filter.formatted("left('2027-01-05 03:00', 10)")))
-                .isEqualTo("committed 1");
+        assertThat(outcome("header false", counts)).isEqualTo("committed 11211");
+        assertThat(outcome("header false", "count_if(_c0 >= left('2001-1-5 03:00', 8))")).isEqualTo("refused");
+        assertThat(outcome("header false", "count_if(_c0 >= (SELECT '2001-1-5' FROM t LIMIT 1))")).isEqualTo("refused");
     }
 
     @Test

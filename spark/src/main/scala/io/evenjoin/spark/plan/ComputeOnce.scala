@@ -71,19 +71,27 @@ final class ComputeOnce(spark: SparkSession) extends Rule[LogicalPlan] with Pred
   private def replacement(needs: Seq[Need]): LogicalPlan => LogicalPlan = {
     val first = needs.head.use.child
     val columns = (needs.flatMap(_.columns) ++ ordinals(first, AttributeSet(orderOf(first)))).distinct.sorted
-    val pruned = FixedPointRules("Prune a use", conf.optimizerMaxIterations, Pruning).execute(Project(columns.map(first.output), unmarked(first)))
+    val pruned = prunedTo(columns, first)
     val filters = needs.map(need => ExpressionSet(need.filtersOn(first)))
     val haveOneFilter = filters.forall(_ == filters.head) && filters.head.forall(test => test.deterministic && !SubqueryExpression.hasSubquery(test))
+    // A window stores all that its use reads, so a use that needs the rows of all others computes these values in any case.
+    val widest = needs.zip(filters).collectFirst {
+      case (need, own) if need.use.windowColumns > 0 && own.forall(Infallible(_)) && filters.forall(all => own.forall(all.contains)) => need
+    }
+    val computedAnyway = widest.toSeq.flatMap(need => prunedTo(need.columns, first).flatMap(_.expressions))
     // One result would compute values that no use needs.
-    val mayFailNeedlessly = !haveOneFilter && (pruned.flatMap(_.expressions) ++ needs.flatMap(_.filters)).exists(_.exists(mayFail))
+    val mayFailNeedlessly = !haveOneFilter && (pruned.flatMap(_.expressions).diff(computedAnyway) ++ needs.flatMap(_.filters)).exists(_.exists(mayFail))
     val result = new ComputedOnce.Result
     if (needs.size == 1 || !pruned.exists(TagSharedSides.dependsOnOrder) || mayFailNeedlessly) identity
     else { rows =>
-      val isNeeded = if (haveOneFilter) allOf(needs.head.filtersOn(rows)) else anyOf(needs, rows)
+      val isNeeded = if (haveOneFilter) allOf(needs.head.filtersOn(rows)) else widest.fold(anyOf(needs, rows))(need => allOf(need.filtersOn(rows)))
       val needed = Project(columns.map(rows.output), Filter(isNeeded, rows))
       ComputedOnce.of(result, orderOf(needed), needed)
     }
   }
+
+  private def prunedTo(columns: Seq[Int], rows: LogicalPlan): LogicalPlan =
+    FixedPointRules("Prune a use", conf.optimizerMaxIterations, Pruning).execute(Project(columns.map(rows.output), unmarked(rows)))
 
   /** Users count on the order of a window or a sorted limit in a later `collect_list`, even after a broadcast join. */
   private def orderOf(rows: LogicalPlan): Seq[SortOrder] = rows match {

@@ -133,19 +133,33 @@ class ComputedOnceTest {
         assertThat(spark.sql(query).collectAsList()).hasSize(GROUPS);
     }
 
-    @Test
-    @KnownBug("last-finds")
-    void soDoTwoUsesOfWhichOnlyOneReadsAFurtherWindow() {
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "SELECT x.earlier, y.page FROM b x JOIN b y USING (id, n)",
+        "SELECT x.page, y.earlier FROM b x JOIN b y USING (k, id, n) WHERE k < 99",
+        "SELECT x.cost, y.page FROM a x LEFT JOIN a y ON x.id = y.id AND x.n = y.n AND y.n < 99 WHERE y.page < 2"})
+    void aCastThatOneUseComputesForAllRowsKeepsNoWindowsApart(String query) {
         spark.conf().set("spark.sql.ansi.enabled", true);
         Dataset<Row> clicks = spark.sql("SELECT k, string(x) id, string(k) day, x cost, y page FROM t");
         spark.createDataFrame(clicks.rdd(), clicks.schema().asNullable()).createOrReplaceTempView("clicks");
-        String query = """
+        String tables = """
                 WITH a AS (SELECT *, row_number() OVER (PARTITION BY k ORDER BY int(day)) n FROM clicks),
                   b AS (SELECT *, lag(cost) OVER (PARTITION BY k ORDER BY id) earlier FROM a)
-                SELECT x.%s, y.page FROM b x JOIN b y USING (id, n)""";
-        Validate.validState(spark.sql(query.formatted("cost")).collectAsList().size() == 900);
+                """;
 
-        assertThat(spark.sql(query.formatted("earlier")).collectAsList().size()).isEqualTo(900);
+        assertThat(spark.sql(tables + query).collectAsList().size()).isEqualTo(900);
+    }
+
+    @Test
+    @KnownBug(value = "computed-once", symptom = "900")
+    void norOneThatTheyComputeForDifferentRows() {
+        spark.conf().set("spark.sql.ansi.enabled", true);
+        String query = """
+                WITH a AS (SELECT *, row_number() OVER (PARTITION BY k ORDER BY %s) n FROM t)
+                SELECT l.y FROM a l JOIN a r USING (x, n) WHERE l.k < 99 AND r.k > -1""";
+        Validate.validState(spark.sql(query.formatted("k")).collectAsList().size() == 900);
+
+        assertThat(spark.sql(query.formatted("int(string(k))")).collectAsList().size()).isEqualTo(900);
     }
 
     @Test
@@ -208,6 +222,10 @@ class ComputedOnceTest {
                 WITH b AS (SELECT *, row_number() OVER (PARTITION BY k ORDER BY a) n FROM (SELECT *, 6 / day q FROM l)),
                 c AS (SELECT *, lag(a) OVER (PARTITION BY day ORDER BY a) unread FROM b)
                 SELECT count(*) FROM c x JOIN c y USING (a) WHERE x.n > 0 AND y.n > 0""", """
+                WITH c AS (SELECT *, row_number() OVER (PARTITION BY day ORDER BY a) n FROM (SELECT *, 6 / day q FROM l))
+                SELECT count(x.n), max(y.q + y.n) FROM c x LEFT JOIN c y ON x.a = y.a AND y.day > 0""", """
+                WITH c AS (SELECT *, row_number() OVER (PARTITION BY day ORDER BY 6 / day, a) n FROM l WHERE a IS NOT NULL)
+                SELECT count(x.n), max(y.n) FROM c x LEFT JOIN c y ON x.a = y.a AND y.day > 0 AND y.n = 1 WHERE x.day > 0""", """
                 WITH c AS (SELECT day, first(a) f, 6 / min(day) q, min(day) m FROM l GROUP BY day)
                 SELECT x.q, y.f FROM c x JOIN c y USING (day) WHERE x.m <> 0""", """
                 WITH c AS (SELECT day, max_by(array(7)[day], a) f FROM l GROUP BY day)

@@ -1,0 +1,12 @@
+# A batch refused ISO days against some computed constants
+
+**Found by** an independent test of the last fixes. Version 0.3 commits the right rows.
+
+**How it showed.** A batch over JSON refused `day >= left('2027-01-05 03:00', 10)`, and the same with `to_date`, `lpad`, `now()` less an interval, or `(SELECT '2027-01-05')`.
+
+**Cause.** [The check of inferred text](inferred-text.md) needs the constant's spelling, and sees the plan before the optimizer. These expressions have no value until Spark's first rules replace them.
+
+**Fix.** `Constants` applies those rules to the operand, and evaluates it if it is then a constant.
+We did not use the session's whole optimizer, which would also list the tables of a subquery. A subquery over a table is still refused, since its spelling is unknown.
+
+**Test.** `StatementInputsTest.andWithOneThatOnlyTheOptimizerComputes`, which was an expected failure.
