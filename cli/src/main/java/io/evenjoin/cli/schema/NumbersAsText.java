@@ -291,6 +291,7 @@ public final class NumbersAsText {
                 operand instanceof Cast cast && takesOnlyTheDay(expression, cast) ? cast.child() : operand));
         if (expression instanceof Cast cast
                 && !mayHoldText(cast.dataType())
+                && !cast.dataType().equals(DataTypes.BinaryType) // A hash takes the text's own bytes.
                 && sourceOf(cast.child())
                         .filter(source -> !source.mark()
                                 .exactTypes()
@@ -311,12 +312,12 @@ public final class NumbersAsText {
         ImplicitCasts.requireNoRoundingIn(expression);
     }
 
-    /** A function such as {@code year} would also take just the day of a timestamp. A comparison would not. */
+    /** A function such as {@code year} needs only the day, and takes it as it is written. A comparison would lose the time. */
     private boolean takesOnlyTheDay(Expression function, Cast operand) {
         return function instanceof ImplicitCastInputTypes
                 && operand.dataType().equals(DataTypes.DateType)
                 && sourceOf(operand.child())
-                        .filter(source -> source.mark().exactTypes().contains("TIMESTAMP_NTZ"))
+                        .filter(source -> source.mark().exactTypes().contains("TIMESTAMP"))
                         .isPresent();
     }
 

@@ -164,8 +164,10 @@ class StatementInputsTest {
                   count_if(_c0 >= (SELECT '2001-01-05')))""";
 
         assertThat(outcome("header false", counts)).isEqualTo("committed 11211");
-        assertThat(outcome("header false", "count_if(_c0 >= left('2001-1-5 03:00', 8))")).isEqualTo("refused");
-        assertThat(outcome("header false", "count_if(_c0 >= (SELECT '2001-1-5' FROM t LIMIT 1))")).isEqualTo("refused");
+        assertThat(outcome("header false", "count_if(_c0 >= left('2001-1-5 03:00', 8))"))
+                .isEqualTo("refused");
+        assertThat(outcome("header false", "count_if(_c0 >= (SELECT '2001-1-5' FROM t LIMIT 1))"))
+                .isEqualTo("refused");
     }
 
     @Test

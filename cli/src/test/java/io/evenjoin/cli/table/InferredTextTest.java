@@ -137,6 +137,25 @@ class InferredTextTest extends InputFixture {
     }
 
     @Test
+    void aFunctionOfDaysTakesTheDayAsItIsWritten() throws IOException {
+        Dataset<Row> table =
+                read(save("t.json", "{\"z\": \"2027-01-05T09:05:00Z\", \"east\": \"2027-01-01T00:30:00+01:00\"}"));
+
+        assertThat(rows(table.selectExpr("day(z)", "year(east)", "datediff(z, east)")))
+                .isEqualTo("[5,2027,4]");
+        assertRefused(() -> rows(table.where("z > DATE '2027-01-05'")), UNREADABLE_COLUMN, "'z' looks like");
+    }
+
+    @Test
+    void itsBytesMayBeHashed() throws IOException {
+        Dataset<Row> table = read(save("t.csv", "v\n007\n"));
+
+        assertThat(rows(table.selectExpr(
+                        "base64(v)", "md5(v) = md5('007')", "sha2(concat(v, '|'), 256) = sha2('007|', 256)")))
+                .isEqualTo("[MDA3,true,true]");
+    }
+
+    @Test
     void theErrorShowsTheTypeOfIsoTimes() throws IOException {
         Path file = save("t.json", "{\"shown at\": \"2027-01-05T09:05:00Z\"}");
         String early = "`shown at` < '2027-01-05 10:00:00'";

@@ -134,10 +134,12 @@ class ComputedOnceTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SELECT x.earlier, y.page FROM b x JOIN b y USING (id, n)",
-        "SELECT x.page, y.earlier FROM b x JOIN b y USING (k, id, n) WHERE k < 99",
-        "SELECT x.cost, y.page FROM a x LEFT JOIN a y ON x.id = y.id AND x.n = y.n AND y.n < 99 WHERE y.page < 2"})
+    @ValueSource(
+            strings = {
+                "SELECT x.earlier, y.page FROM b x JOIN b y USING (id, n)",
+                "SELECT x.page, y.earlier FROM b x JOIN b y USING (k, id, n) WHERE k < 99",
+                "SELECT x.cost, y.page FROM a x LEFT JOIN a y ON x.id = y.id AND x.n = y.n AND y.n < 99 WHERE y.page < 2"
+            })
     void aCastThatOneUseComputesForAllRowsKeepsNoWindowsApart(String query) {
         spark.conf().set("spark.sql.ansi.enabled", true);
         Dataset<Row> clicks = spark.sql("SELECT k, string(x) id, string(k) day, x cost, y page FROM t");
@@ -159,7 +161,8 @@ class ComputedOnceTest {
                 SELECT l.y FROM a l JOIN a r USING (x, n) WHERE l.k < 99 AND r.k > -1""";
         Validate.validState(spark.sql(query.formatted("k")).collectAsList().size() == 900);
 
-        assertThat(spark.sql(query.formatted("int(string(k))")).collectAsList().size()).isEqualTo(900);
+        assertThat(spark.sql(query.formatted("int(string(k))")).collectAsList().size())
+                .isEqualTo(900);
     }
 
     @Test
