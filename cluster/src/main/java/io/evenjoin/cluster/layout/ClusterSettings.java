@@ -2,7 +2,6 @@ package io.evenjoin.cluster.layout;
 
 import static io.evenjoin.cluster.layout.Cluster.NAME_SERVICE;
 
-import io.evenjoin.storage.store.CommitWitness;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
@@ -36,7 +35,6 @@ public final class ClusterSettings {
         } else {
             settings.put("fs.defaultFS", "hdfs://" + cluster.coordinatorsAt(Port.NAME_NODE, ""));
             settings.put("dfs.namenode.https-address", cluster.coordinatorsAt(Port.NAME_NODE_WEB, ""));
-            settings.put(CommitWitness.SETTING, "true");
         }
         return settings;
     }

@@ -1,5 +1,7 @@
 package io.evenjoin.storage.store;
 
+import static org.apache.hadoop.hdfs.client.HdfsClientConfigKeys.DFS_NAMENODE_KERBEROS_PRINCIPAL_KEY;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.UUID;
@@ -14,9 +16,6 @@ import org.slf4j.LoggerFactory;
  * such a block does the sole name node of our own cluster notice that its disk is from before that.
  */
 public final class CommitWitness {
-    /** A Hadoop setting, which such a cluster gives its clients. */
-    public static final String SETTING = "evenjoin.commit.witness";
-
     /** The folder, in the root. It keeps only its newest file. */
     public static final String NAME = ".evenjoin-newest-commit";
 
@@ -26,8 +25,7 @@ public final class CommitWitness {
     private CommitWitness() {}
 
     public static void leaveIn(DistributedFileSystem hdfs) {
-        if (!hdfs.getConf().getBoolean(SETTING, false)
-                || !hdfs.getUri().equals(DistributedFileSystem.getDefaultUri(hdfs.getConf()))) {
+        if (!isOursWithOneNameNode(hdfs)) {
             return;
         }
         Path own = new Path("/" + NAME, UUID.randomUUID().toString());
@@ -49,6 +47,13 @@ public final class CommitWitness {
             // The commit has happened. Usually a newer witness has deleted this one, and so stands for it.
             LoggerFactory.getLogger(CommitWitness.class).info("Could not write {}", own, failure);
         }
+    }
+
+    /** A client knows the realm of its default file system. The name of a service with standbys has no port. */
+    private static boolean isOursWithOneNameNode(DistributedFileSystem hdfs) {
+        return hdfs.getConf().get(DFS_NAMENODE_KERBEROS_PRINCIPAL_KEY, "").endsWith("@EVENJOIN")
+                && hdfs.getUri().equals(DistributedFileSystem.getDefaultUri(hdfs.getConf()))
+                && hdfs.getUri().getPort() != -1;
     }
 
     private static long idOf(FileStatus file) {
