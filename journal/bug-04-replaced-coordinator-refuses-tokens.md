@@ -6,6 +6,9 @@
 
 **Cause.** [Each name node notes since when it has had the secret](bug-new-token-outlives-its-secret.md), and refuses older tokens. Catching up did not copy that note, so the secret looked new.
 
-**Fix.** A coordinator that lacks the note takes a peer's. If that is of another secret, the name node replaces it as it would its own.
+**Fix.** A coordinator that lacks a note of the present secret takes a peer's.
 
-**Test.** `CatchUpTest.anEmptyDiskLearnsSinceWhenTokensCount`.
+The first fix took any note, and only if the disk had none. An independent test of it found two gaps. A backup from before a change of the secret kept its old note, and so refused the tokens as before.
+And an empty coordinator beside two of 0.3, which send no note, ended instead of catching up. Both of its scripts pass now.
+
+**Tests.** `CatchUpTest.anEmptyDiskLearnsSinceWhenTokensCount` and `soDoesADiskFromBeforeTheSecretChanged`.

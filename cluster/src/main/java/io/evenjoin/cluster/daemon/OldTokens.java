@@ -40,7 +40,7 @@ final class OldTokens {
     }
 
     private static long since(Secret secret, Path file) throws IOException {
-        String mark = secret.keyFor("tokens") + " ";
+        String mark = NodeFolder.markInSecretSince(secret);
         if (!Files.exists(file) || !Files.readString(file).startsWith(mark)) {
             AtomicFiles.write(file, mark + System.currentTimeMillis());
         }

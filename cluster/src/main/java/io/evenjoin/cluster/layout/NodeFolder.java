@@ -75,6 +75,11 @@ public record NodeFolder(Path root) {
         return store(DaemonKind.NAME_NODE).resolve(SECRET_SINCE);
     }
 
+    /** How that note begins if it is about this secret. The time follows. */
+    public static String markInSecretSince(Secret secret) {
+        return secret.keyFor("tokens") + " ";
+    }
+
     /** Locks the folder for this process, until it closes the result or exits. */
     public Closeable claim() throws IOException {
         PrivateFiles.ownFolder(root);

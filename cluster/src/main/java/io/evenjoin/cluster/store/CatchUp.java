@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.commons.lang3.Strings;
 
 /**
  * Brings a coordinator's metadata up to date before any of its daemons may vote. A change is
@@ -99,13 +100,14 @@ public final class CatchUp {
         }
     }
 
-    /** A name node without that note takes the secret for new, and refuses the tokens of running programs. */
+    /** A name node without a note of this secret takes it for new, and refuses the tokens of running programs. */
     private void takeSecretSince(Map<String, StoreState> states) throws IOException {
+        String mark = NodeFolder.markInSecretSince(node.cluster().secret());
         Optional<String> note = states.values().stream()
                 .map(StoreState::secretSince)
-                .filter(text -> !text.isEmpty())
+                .filter(text -> Strings.CS.startsWith(text, mark))
                 .findFirst();
-        if (note.isPresent() && states.get(node.host()).secretSince().isEmpty()) {
+        if (note.isPresent() && !note.get().equals(states.get(node.host()).secretSince())) {
             Files.createDirectories(folder.secretSince().getParent());
             AtomicFiles.write(folder.secretSince(), note.get());
         }

@@ -70,13 +70,27 @@ class CatchUpTest {
 
     @Test
     void anEmptyDiskLearnsSinceWhenTokensCount() throws IOException {
+        String note = NodeFolder.markInSecretSince(a.node().cluster().secret()) + 17;
         b.promised(1).writing(1, 1, "w");
         c.promised(1).writing(1, 1, "w");
-        Files.createDirectories(c.folder().secretSince().getParent());
-        Files.writeString(c.folder().secretSince(), "mark 17");
+        noteSecretSince(c, note);
 
         assertThat(catchUpFrom(b, c)).isEmpty();
-        assertThat(a.folder().secretSince()).hasContent("mark 17");
+        assertThat(a.folder().secretSince()).hasContent(note);
+    }
+
+    @Test
+    void soDoesADiskFromBeforeTheSecretChanged() throws IOException {
+        noteSecretSince(a, "earlier 5");
+        noteSecretSince(b, "earlier 6");
+        a.promised(1).writing(1, 1, "w");
+
+        anEmptyDiskLearnsSinceWhenTokensCount();
+    }
+
+    private static void noteSecretSince(Coordinator coordinator, String note) throws IOException {
+        Files.createDirectories(coordinator.folder().secretSince().getParent());
+        Files.writeString(coordinator.folder().secretSince(), note);
     }
 
     @Test
