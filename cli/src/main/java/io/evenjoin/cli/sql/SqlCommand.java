@@ -11,6 +11,7 @@ import io.evenjoin.cli.table.NamedValues;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.script.ScannedFiles;
 import io.evenjoin.storage.definition.ReadOptions;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,6 +21,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.apache.spark.sql.AnalysisException;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -82,7 +85,11 @@ public final class SqlCommand implements Callable<Integer> {
             // Accept only queries. A failed attempt is retried, which is not safe for a statement that writes.
             spark.sessionState().sqlParser().parseQuery(query);
             session.awaitWorkers(console::tell);
-            return session.monitor().runReading(() -> CsvLines.of(UnreadableColumns.checked(spark.sql(query))));
+            return session.monitor().runReading(() -> {
+                Dataset<Row> rows = UnreadableColumns.checked(spark.sql(query));
+                ScannedFiles.requireNoTableLogOutsideViews(rows.queryExecution().analyzed());
+                return CsvLines.of(rows);
+            });
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
             EvenJoinException error = JobFailures.of(failure);
             Throwable cause = failure instanceof AnalysisException ? failure : error.getCause();

@@ -10,6 +10,7 @@ import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.definition.ReadOptions;
 import io.evenjoin.storage.table.InputFormat;
 import io.evenjoin.storage.table.TableFiles;
+import io.evenjoin.storage.table.TableLogs;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;

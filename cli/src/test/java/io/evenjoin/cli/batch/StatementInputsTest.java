@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A batch's statements read CSV and JSON with the checks of {@code join}. */
 class StatementInputsTest {
@@ -270,6 +272,42 @@ class StatementInputsTest {
         Run run = night.run("INSERT OVERWRITE DIRECTORY 'DIR/t/day=2' USING parquet SELECT 10.55 v;");
 
         assertThat(run.exitCode()).isNotZero();
+    }
+
+    @Test
+    void aFolderIsRefusedIfOnlyALogKnowsItsFiles() throws Exception {
+        Night night = Night.in(folder);
+        night.work().write("delta/day=1/1.parquet", "SELECT 1 k").write("iceberg/data/1.parquet", "SELECT 1 k");
+        save("delta/_delta_log/0.json", "{}");
+        save("iceberg/metadata/v1.metadata.json", "{}");
+
+        Run run = night.run(Night.TABLES + """
+                CREATE TABLE t USING parquet LOCATION 'DIR/delta';
+                INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT * FROM t JOIN r USING (k) WHERE day = 1;
+                INSERT OVERWRITE DIRECTORY 'DIR/2' USING parquet SELECT * FROM parquet.`DIR/iceberg/data`;
+                INSERT OVERWRITE DIRECTORY 'DIR/3' USING parquet SELECT * FROM r;
+                """);
+
+        assertThat(all(run, "error")).isEqualTo("MISSING_INPUT MISSING_INPUT");
+        assertThat(run.out()).contains("_delta_log", "iceberg/metadata");
+        assertThat(night.rows("SELECT count(*) FROM 'DIR/3/*.parquet'")).isEqualTo("10");
+    }
+
+    @ParameterizedTest
+    @KnownBug(value = "folders-in-statements", symptom = "misread")
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            k=Rome/1 | 1         | k=K%C3%B6ln/1 | 2                    | count_if(k = 'Köln')
+            k=1234/1 | 1         | k=01234/1     | 2                    | count(DISTINCT k) - 1
+            1        | 5::BIGINT | 2             | 10.55::DECIMAL(18,2) | count_if(v = 10.55)""")
+    void aStatementReadsParquetAsAJoinDoes(String file, String value, String otherFile, String otherValue, String one) throws Exception {
+        Night night = Night.in(folder);
+        night.work().write("t/" + file + ".parquet", "SELECT %s v".formatted(value));
+        night.work().write("t/" + otherFile + ".parquet", "SELECT %s v".formatted(otherValue));
+
+        Run run = night.run("INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT %s n FROM parquet.`DIR/t`;".formatted(one));
+
+        String found = run.exitCode() == 0 ? night.rows("FROM 'DIR/out/*.parquet'") : "refused";
+        assertThat(found).as("misread").isIn("1", "refused");
     }
 
     private String outcome(String option, String value) throws Exception {

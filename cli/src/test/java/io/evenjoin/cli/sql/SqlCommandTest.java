@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.cli.Main;
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
+import io.evenjoin.core.KnownBug;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.io.output.BrokenOutputStream;
+import org.apache.commons.lang3.Validate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,6 +105,24 @@ class SqlCommandTest {
         sql("SELECT price FROM l").failed(2, "BAD_QUERY", "`price`");
         sql("INSERT INTO l FROM l SELECT *").failed(2, "BAD_QUERY", "INSERT");
         sql("SELECT 1 div k FROM l").failed(2, "BAD_QUERY", "Division by zero");
+    }
+
+    @Test
+    void aPathIsRefusedIfOnlyALogKnowsItsFiles() throws Exception {
+        work.write("delta/1.parquet", "SELECT 1 k");
+        Files.createDirectory(work.path("delta/_delta_log"));
+
+        sql("SELECT count(*) FROM l WHERE k IN (SELECT k FROM parquet.`%s`)".formatted(work.path("delta")))
+                .failed(2, "MISSING_INPUT", "_delta_log");
+    }
+
+    @Test
+    @KnownBug(value = "paths-in-sql", symptom = "answered")
+    void aCutRecordInAPathFailsTheQuery() throws Exception {
+        Path file = Files.writeString(work.path("cut.json"), "{\"k\": 1}\n{\"k\": 2");
+        Validate.validState(sql("SELECT k FROM t", "--table=t=" + file).out().contains("MALFORMED_INPUT"));
+
+        assertThat(sql("SELECT k FROM json.`%s`".formatted(file)).out()).contains("MALFORMED_INPUT");
     }
 
     /** Most of Spark's writes are not atomic, and none may be repeated after a failure as a query is. */

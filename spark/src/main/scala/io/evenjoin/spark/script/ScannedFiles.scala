@@ -1,15 +1,15 @@
 package io.evenjoin.spark.script
 
-import io.evenjoin.storage.table.LocalListing
+import io.evenjoin.storage.table.{LocalListing, TableFiles, TableLogs}
 import org.apache.hadoop.fs.{FileStatus, GlobFilter}
 import org.apache.spark.sql.catalyst.expressions.{AttributeSet, Expression, PredicateHelper, SubqueryExpression}
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LocalRelation, LogicalPlan, Project, View}
 import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
-import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
+import org.apache.spark.sql.execution.datasources.{CatalogFileIndex, HadoopFsRelation, InMemoryFileIndex, LogicalRelation}
 import scala.jdk.CollectionConverters._
 
 /** The files and columns that an optimized plan reads. */
-private object ScannedFiles extends PredicateHelper {
+object ScannedFiles extends PredicateHelper {
   private final case class Scan(table: LogicalRelation, relation: HadoopFsRelation, conditions: Seq[Expression], used: AttributeSet) {
     /** The optimizer changes a table's columns and its index, and our rules add options of their own. Nothing changes this. */
     def source: Any =
@@ -37,6 +37,21 @@ private object ScannedFiles extends PredicateHelper {
       val listed = scan.copy(conditions = Nil).files.map(_.getPath)
       LocalListing.lacksFiles(roots.toSet.asJava, listed.toSet.asJava, path => path.getName.contains("=") || names.accept(path))
     }
+
+  /** Throws if it takes the files of a table format or a stream for a plain table. A reader of their logs has an index of its own. */
+  def requireNoTableLog(plan: LogicalPlan): Unit = for (scan <- scans(plan)) scan.relation.location match {
+    case _: InMemoryFileIndex | _: CatalogFileIndex =>
+      val hadoop = scan.relation.sparkSession.sessionState.newHadoopConfWithOptions(scan.relation.options)
+      for (files <- scan.files.groupBy(_.getPath.toUri.resolve("/")).values; first = files.head.getPath) {
+        val root = scan.relation.location.rootPaths.find(root => first.toString.startsWith(root.toString)).getOrElse(first)
+        TableLogs.requireNone(new TableFiles(first.getFileSystem(hadoop), root, files.asJava))
+      }
+    case _ =>
+  }
+
+  /** The same for an analysed query, whose views have had that check. */
+  def requireNoTableLogOutsideViews(query: LogicalPlan): Unit =
+    requireNoTableLog(query.transformDownWithSubqueries { case view: View => LocalRelation(view.output) })
 
   private def scansOf(table: LogicalRelation, plan: LogicalPlan): Seq[Scan] = scans(plan).filter(_.source == scans(table).head.source)
 

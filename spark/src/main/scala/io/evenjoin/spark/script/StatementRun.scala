@@ -94,6 +94,7 @@ final class StatementRun private[script] (statement: Statement) {
         requireNoOwnRowsInInput()
         surveyed.foreach(_.get)
         execution.foreach(found => ScannedFiles.requireNoDanglingLink(found.optimizedPlan))
+        execution.foreach(found => ScannedFiles.requireNoTableLog(found.optimizedPlan))
         record.keep(baseline)
       }
     }

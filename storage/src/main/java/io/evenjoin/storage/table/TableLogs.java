@@ -1,11 +1,10 @@
-package io.evenjoin.cli.table;
+package io.evenjoin.storage.table;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.StorageFailure;
 import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.store.Location;
-import io.evenjoin.storage.table.TableFiles;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -26,7 +25,7 @@ import org.apache.hadoop.fs.Path;
  * Refuses files of Delta Lake, Hudi, Iceberg and Spark's streaming sink as a plain table. Their folders also hold files
  * that have been removed or were never committed. The log may lie above the input, as for a partition, or below it.
  */
-final class TableLogs {
+public final class TableLogs {
     private static final List<String> LOGS = List.of("_delta_log", ".hoodie", "_spark_metadata");
 
     private static final String ICEBERG_LOG = "metadata";
@@ -35,7 +34,7 @@ final class TableLogs {
 
     private TableLogs() {}
 
-    static void requireNone(TableFiles table) throws IOException {
+    public static void requireNone(TableFiles table) throws IOException {
         FileSystem files = table.fileSystem();
         Set<Path> folders = new LinkedHashSet<>();
         for (FileStatus file : table.files()) {
