@@ -299,12 +299,14 @@ class StatementInputsTest {
             k=Rome/1 | 1         | k=K%C3%B6ln/1 | 2                    | count_if(k = 'Köln')
             k=1234/1 | 1         | k=01234/1     | 2                    | count(DISTINCT k) - 1
             1        | 5::BIGINT | 2             | 10.55::DECIMAL(18,2) | count_if(v = 10.55)""")
-    void aStatementReadsParquetAsAJoinDoes(String file, String value, String otherFile, String otherValue, String one) throws Exception {
+    void aStatementReadsParquetAsAJoinDoes(String file, String value, String otherFile, String otherValue, String one)
+            throws Exception {
         Night night = Night.in(folder);
         night.work().write("t/" + file + ".parquet", "SELECT %s v".formatted(value));
         night.work().write("t/" + otherFile + ".parquet", "SELECT %s v".formatted(otherValue));
 
-        Run run = night.run("INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT %s n FROM parquet.`DIR/t`;".formatted(one));
+        Run run = night.run(
+                "INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT %s n FROM parquet.`DIR/t`;".formatted(one));
 
         String found = run.exitCode() == 0 ? night.rows("FROM 'DIR/out/*.parquet'") : "refused";
         assertThat(found).as("misread").isIn("1", "refused");
