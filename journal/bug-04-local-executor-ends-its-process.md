@@ -11,4 +11,6 @@ The command line sends a heartbeat each second, so 60 s are enough there. With s
 
 **Fix.** An embedded job and that test never end for failed heartbeats. Those go to their own process, so they prove nothing. Executors of a cluster keep Spark's limit.
 
-**Test.** `LauncherIT.aJobOnOneMachineOutlivesItsMissedHeartbeats`.
+An independent test of that fix found a gap. After a pause of 135 s, a job failed if a task was just asking for work, because the task counted the pause as the driver's silence. That time now runs from the call's first failure.
+
+**Tests.** `LauncherIT.aJobOnOneMachineOutlivesItsMissedHeartbeats` and `ClaimedUnitsTest`.

@@ -119,7 +119,8 @@ public final class ClaimedUnits implements Iterator<WorkUnit>, AutoCloseable {
     }
 
     private byte[] send(long[] claim) {
-        for (long startNanos = System.nanoTime(); ; LockSupport.parkNanos(RETRY_DELAY.toNanos())) {
+        // The first failure starts the clock, since a pause of this process may have caused it.
+        for (Long startNanos = null; ; LockSupport.parkNanos(RETRY_DELAY.toNanos())) {
             TaskKill.throwIfKilled(context);
             try {
                 driver = driver == null ? DriverCalls.connect(endpointOf(stage), REPLY_WAIT) : driver;
@@ -129,7 +130,9 @@ public final class ClaimedUnits implements Iterator<WorkUnit>, AutoCloseable {
                 if (DriverCalls.isClosed(failure)) {
                     throw new TaskKilledException("its stage has ended");
                 }
-                if (System.nanoTime() - startNanos > DriverCalls.patience().toNanos()) {
+                if (startNanos == null) {
+                    startNanos = System.nanoTime();
+                } else if (System.nanoTime() - startNanos > DriverCalls.patience().toNanos()) {
                     throw failure;
                 }
             }
