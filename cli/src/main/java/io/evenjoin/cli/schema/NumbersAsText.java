@@ -18,6 +18,8 @@ import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.CommonExpressionDef;
 import org.apache.spark.sql.catalyst.expressions.CommonExpressionId;
 import org.apache.spark.sql.catalyst.expressions.CommonExpressionRef;
+import org.apache.spark.sql.catalyst.expressions.EqualNullSafe;
+import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.GetArrayStructFields;
@@ -27,6 +29,7 @@ import org.apache.spark.sql.catalyst.expressions.GreaterThanOrEqual;
 import org.apache.spark.sql.catalyst.expressions.Greatest;
 import org.apache.spark.sql.catalyst.expressions.HigherOrderFunction;
 import org.apache.spark.sql.catalyst.expressions.ImplicitCastInputTypes;
+import org.apache.spark.sql.catalyst.expressions.In;
 import org.apache.spark.sql.catalyst.expressions.LambdaFunction;
 import org.apache.spark.sql.catalyst.expressions.Least;
 import org.apache.spark.sql.catalyst.expressions.Left;
@@ -141,10 +144,6 @@ public final class NumbersAsText {
             stored.putBoolean(DECLARABLE, true);
         }
         return new StructField(name, type, true, stored.build());
-    }
-
-    public static StructField ofFolders(String name) {
-        return needingCast(name, DataTypes.StringType, TextMark.UNKNOWN);
     }
 
     /** A column whose type no option can give. */
@@ -308,6 +307,12 @@ public final class NumbersAsText {
             requireNoMidnightAfter(operands.get(0), operands.get(1));
         } else if (expression instanceof LessThan || expression instanceof GreaterThanOrEqual) {
             requireNoMidnightAfter(operands.get(1), operands.get(0));
+        } else if (expression instanceof EqualTo || expression instanceof EqualNullSafe || expression instanceof In) {
+            // What is computed from a time may well be its date.
+            operands.stream()
+                    .filter(operand -> operand instanceof Attribute column
+                            && Source.of(column).isPresent())
+                    .forEach(time -> operands.forEach(other -> requireNoMidnightAfter(time, other)));
         }
         ImplicitCasts.requireNoRoundingIn(expression);
     }
@@ -336,7 +341,7 @@ public final class NumbersAsText {
         }
     }
 
-    /** As text a date is less than its midnight. That changes whether a time is after it, but not whether it is before. */
+    /** As text a date is less than its midnight. That changes whether a time is after it or equal to it, but not whether it is before. */
     private void requireNoMidnightAfter(Expression time, Expression bound) {
         if (sourceOf(time).filter(source -> source.mark().hasMidnight()).isPresent()
                 && isConstantIn("0000-00-00", bound)) {

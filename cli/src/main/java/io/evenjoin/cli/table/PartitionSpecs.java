@@ -4,7 +4,9 @@ import static scala.jdk.javaapi.CollectionConverters.asScala;
 
 import io.evenjoin.cli.schema.EmptyColumns;
 import io.evenjoin.cli.schema.NumbersAsText;
+import io.evenjoin.cli.schema.TextMark;
 import io.evenjoin.cli.schema.TextValues;
+import io.evenjoin.cli.text.CsvColumn;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.definition.ColumnNames;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.hadoop.fs.FileStatus;
@@ -35,6 +38,9 @@ final class PartitionSpecs {
      */
     private static final Pattern SORTABLE =
             Pattern.compile("\\p{L}[\\p{L}_-]*0+|0+|0000(0000)?([-_T :][QW]?0+)+(\\.0+)?Z?");
+
+    /** As pandas and Arrow name a time. No constant that a person writes has that form. */
+    private static final Pattern TIME_WITH_FRACTION = Pattern.compile("\\d{4}-\\d\\d-\\d\\d [\\d:]{8}\\.\\d+Z?");
 
     private PartitionSpecs() {}
 
@@ -64,15 +70,21 @@ final class PartitionSpecs {
 
     private static StructField inferred(PartitionColumn column, int level, TableFiles table) {
         DataType type = DataType.fromDDL(column.type().name());
-        return column.type() == PartitionType.STRING && mayBeMisordered(level, table)
-                ? NumbersAsText.ofFolders(column.name())
-                : DataTypes.createStructField(column.name(), type, true);
+        Optional<TextMark> mark = column.type() == PartitionType.STRING ? markOf(level, table) : Optional.empty();
+        return mark.map(found -> NumbersAsText.needingCast(column.name(), type, found))
+                .orElseGet(() -> DataTypes.createStructField(column.name(), type, true));
     }
 
-    private static boolean mayBeMisordered(int level, TableFiles table) {
+    private static Optional<TextMark> markOf(int level, TableFiles table) {
         List<String> values = table.firstInEachFolder().stream()
                 .flatMap(file -> PartitionColumn.valueIn(table.foldersOf(file).get(level)).stream())
                 .toList();
+        return values.stream().allMatch(TIME_WITH_FRACTION.asMatchPredicate())
+                ? CsvColumn.markOfTimes(values)
+                : Optional.of(TextMark.UNKNOWN).filter(any -> mayBeMisordered(values));
+    }
+
+    private static boolean mayBeMisordered(List<String> values) {
         TextValues texts = new TextValues();
         values.forEach(texts::add);
         List<String> shapes = values.stream()

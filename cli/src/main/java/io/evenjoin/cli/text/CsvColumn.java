@@ -7,6 +7,7 @@ import io.evenjoin.cli.schema.TextValues;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -18,9 +19,10 @@ import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.NullType;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.TimestampNTZType;
 
 /** Infers the type of a CSV's column. It is text unless another type keeps every value, so 007 and 1,5 are text. */
-final class CsvColumn {
+public final class CsvColumn {
     /** An exponent needs a fraction or a sign, since 12E3 is more likely a code. */
     private static final Pattern NUMBER =
             Pattern.compile("-?(0|[1-9]\\d{0,99})(\\.\\d{1,99}([eE][-+]?\\d{1,3})?|[eE][-+]\\d{1,3})?");
@@ -61,6 +63,15 @@ final class CsvColumn {
             return DataTypes.DateType;
         }
         return parts.group("zone") == null ? DataTypes.TimestampNTZType : DataTypes.TimestampType;
+    }
+
+    /** The mark of these ISO times as text. If all are midnights, a DATE keeps them too. */
+    public static Optional<TextMark> markOfTimes(List<String> values) {
+        CsvColumn column = new CsvColumn();
+        values.forEach(column::add);
+        boolean areDays =
+                column.kind instanceof TimestampNTZType && values.stream().allMatch(MIDNIGHT.asMatchPredicate());
+        return areDays ? column.mark(TYPES_THAT_KEEP.get(DataTypes.DateType)) : column.markAsText();
     }
 
     void add(String value) {

@@ -189,6 +189,32 @@ class InferredTextTest extends InputFixture {
                 .isEqualTo("[2]");
     }
 
+    @Test
+    void theFoldersThatPandasMakesForTimesAreComparedAsTimesOrNotAtAll() throws IOException {
+        save("day=2027-01-05%2000%3A00%3A00.000000000/at=2027-01-05%2009%3A00%3A00.000000/t.csv", "k\n1\n");
+        save("day=2027-01-06%2000%3A00%3A00.000000000/at=2027-01-06%2010%3A00%3A00.000000/t.csv", "k\n2\n");
+        Dataset<Row> table = read(folder);
+
+        for (String wrongAsText : List.of(
+                "day = '2027-01-05'",
+                "'2027-01-05' = day",
+                "day IN ('2027-01-04', '2027-01-05')",
+                "day <= '2027-01-05'",
+                "at <= '2027-01-05 09:00:00'")) {
+            assertRefused(() -> rows(table.where(wrongAsText)), UNREADABLE_COLUMN, "looks like.*CAST");
+        }
+        for (String right : List.of(
+                "day = DATE '2027-01-05'",
+                "day < '2027-01-06'",
+                "day = '2027-01-05 00:00:00.000000000'",
+                "at <= TIMESTAMP '2027-01-05 09:00:00'",
+                "substr(day, 1, 10) = '2027-01-05'",
+                "split(day, ' ')[0] = '2027-01-05'",
+                "CAST(day AS DATE) = '2027-01-05'")) {
+            assertThat(rows(table.where(right).select("k"))).as(right).isEqualTo("[1]");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

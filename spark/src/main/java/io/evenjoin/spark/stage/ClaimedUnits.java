@@ -132,7 +132,8 @@ public final class ClaimedUnits implements Iterator<WorkUnit>, AutoCloseable {
                 }
                 if (startNanos == null) {
                     startNanos = System.nanoTime();
-                } else if (System.nanoTime() - startNanos > DriverCalls.patience().toNanos()) {
+                } else if (System.nanoTime() - startNanos
+                        > DriverCalls.patience().toNanos()) {
                     throw failure;
                 }
             }

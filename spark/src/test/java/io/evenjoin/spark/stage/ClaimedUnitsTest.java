@@ -1,14 +1,14 @@
 package io.evenjoin.spark.stage;
 
-import org.apache.commons.lang3.function.Failable;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.placement.Claim;
 import io.evenjoin.core.task.ClaimableUnits;
 import io.evenjoin.spark.shim.DriverCalls;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext$;
 import org.apache.spark.sql.SparkSession;

@@ -1,0 +1,25 @@
+# Times as pandas and Arrow store them
+
+**Found by** an independent test of the command line with other writers' files. 0.3 and stock Spark have all three.
+
+## Partition folders
+
+pandas names the folder of a time `day=2027-01-05%2000%3A00%3A00.000000000`. We read that as text, and `day = '2027-01-05'` committed no row for two. `BETWEEN` lost its last day.
+
+**Cause.** Folder names of one padded form counted as safe to compare as text. They are among themselves, but not with a constant of another form.
+
+**Fix.** Such a column gets the mark that [JSON's ISO times](inferred-text.md) have. Ordering it against another form is then refused with the remedy, a `CAST`.
+A marked column that has a midnight is now also refused in `=` and `IN` with a quoted date, in JSON too. A `DATE` or `TIMESTAMP` constant still works.
+
+We did not infer a timestamp, although that would make every such filter right. The manual promises that a folder's value keeps its spelling, and the column would change its type in users' results.
+A first version tested equality on computed text too. By reading, that would have refused `split(day, ' ')[0] = '2027-01-05'`.
+
+**Test.** `InferredTextTest.theFoldersThatPandasMakesForTimesAreComparedAsTimesOrNotAtAll`.
+
+## What is left
+
+Each has an expected failure in `TimesOfOtherWritersTest`, and no fix was tried.
+
+- Equality with a time of day in another form matches nothing. Refusing all other forms would also refuse a sound filter against a placeholder, such as `at <> '0001-01-01 00:00:00'`.
+- Spark's reader cuts the nanoseconds of INT96, so two keys that are 1 ns apart gave four pairs for two. Only a reader of the raw values could notice.
+- Hadoop's local file system makes the name of a checksum file as a relative path, which may have no colon.
