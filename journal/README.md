@@ -700,6 +700,9 @@ One entry for each bug:
 - [A file whose length the disk failed to tell was skipped](bug-04-file-listed-as-empty.md)
 - [After an upgrade, a batch succeeded over a part of its append](bug-04-upgraded-rerun-over-a-part.md)
 - [Five bugs that were still open after the last checks of 0.4](bug-04-last-finds.md)
+- [A marker that the disk failed to delete turned a retry's check off](bug-04-marker-that-stayed.md)
+- [A retry brought back a partition that was written by its path](bug-04-partition-written-by-its-path.md)
+- [The loser of two overwrites blamed the file system](bug-04-loser-blames-the-file-system.md)
 - [On Spark 3.5, a dynamic overwrite of a Delta partition of timestamps kept the old rows](bug-new-delta-3-shifts-partition-timestamps.md)
 - [A late drop of an emptied partition hid a committed append](bug-new-late-drop-of-a-partition.md)
 - [A small write lost its commit, or its second attempt, once it was planned again](bug-new-replanned-insert.md)

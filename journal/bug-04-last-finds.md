@@ -1,7 +1,7 @@
 # Five bugs that were still open after the last checks of 0.4
 
 Those that are still open are [known issues](../docs/known-issues.md). Their causes are inferred from the code, and were not traced.
-No fix was tried at the time for the first three, since it would have come too late to be tested. The last two are what earlier fixes left, and have no test.
+No fix was tried at the time for the first three, since it would have come too late to be tested. The last two are what earlier fixes left, and `RetriedJobTest` shows both.
 
 ## A window under a further window is computed twice
 
@@ -14,7 +14,8 @@ This has [since been fixed](bug-04-days-against-computed-constants.md).
 ## A retry brings back a partition that was written by its path
 
 The recorded check ran a job that wrote `DIR/day=2` by that path, and then overwrote `DIR` with other days. Its retry succeeded, and left day 2 there as well.
-The two paths are two targets with two records. The first statement finds its folder gone and runs again, while the second finds all its files and is skipped. `RetriedJobTest` shows it.
+The two paths are two targets with two records. The first statement finds its folder gone and runs again, while the second finds all its files and is skipped.
+It was [later fixed in part](bug-04-partition-written-by-its-path.md).
 
 ## A retry empties a partition before an insert with `IF NOT EXISTS`
 

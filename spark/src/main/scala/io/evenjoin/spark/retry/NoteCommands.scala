@@ -142,12 +142,13 @@ private final class NotedCommand(spark: SparkSession, runId: String, command: Ta
   def creationOf(target: CommandTarget): RunCreation = Some(on(target)).map(noted => new RunCreation(noted.record, noted.attempt)).get
 
   def around[T](run: => T): T = {
-    val running = unlessUnknown((if (command.query.nonEmpty || !hasId) command.target() else None).map(on(_).record.noteRunningWrite())).flatten
-    try runAndNote(run)
+    val id = RunCommand.newId()
+    val running = unlessUnknown((if (command.query.nonEmpty || !hasId) command.target() else None).map(on(_).record.noteRunningWrite(id))).flatten
+    try runAndNote(id, run)
     finally unlessUnknown(running.foreach(_.close())): Unit
   }
 
-  private def runAndNote[T](run: => T): T = {
+  private def runAndNote[T](id: String, run: => T): T = {
     val start = unlessUnknown {
       val target = command.target()
       target -> target.fold(RunCommand.Before.MISSING)(found => on(found).before(found.loads(command.partitions)))
@@ -164,7 +165,7 @@ private final class NotedCommand(spark: SparkSession, runId: String, command: Ta
       for (target <- now.orElse(old)) {
         val loads = if (now.isEmpty) new FolderLoads(target.hadoop, target.root, Collections.emptyList[String]) else target.loads(command.partitions)
         val had = if (old.exists(_.root == target.root)) before else RunCommand.Before.MISSING
-        if (hasId) on(target).note(had, loads) else on(target).noteWithoutId(had, loads)
+        if (hasId) on(target).note(id, had, loads) else on(target).noteWithoutId(id, had, loads)
       }
     }
     result

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -488,24 +490,58 @@ class RetriedJobTest {
         assertAsks(append.formatted(2));
     }
 
+    @ParameterizedTest
+    @CsvSource({"append, day=2, monday", "overwrite, day=2, tuesday", "append, day=2/hour=3, tuesday"})
+    void aRetryDoesNotBringBackAPartitionThatWasWrittenByItsPath(String mode, String partition, String remover) {
+        Consumer<SparkSession> load =
+                spark -> spark.sql(ROWS).write().mode(mode).parquet(folder + "/t/" + partition);
+        SparkSession first = session("monday");
+        load.accept(first);
+        first.conf().set(Setting.RUN_ID.key(), remover);
+        overwriteWithDayOne(first);
+
+        assertThatThrownBy(() -> load.accept(session("monday"))).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        SparkSession told = session("monday");
+        run(told, "SET spark.evenjoin.ambiguousRerun=complete");
+        load.accept(told);
+
+        assertThat(folder.resolve("t/day=2")).doesNotExist();
+    }
+
     @Test
-    @KnownBug(value = "last-finds", symptom = "200L")
-    void aRetryDoesNotBringBackAPartitionThatWasWrittenByItsPath() {
-        Runnable job = () -> {
-            SparkSession spark = session("monday");
-            spark.sql(ROWS).write().mode("append").parquet(folder + "/t/day=2");
-            spark.sql("SELECT *, 1 day FROM (" + ROWS + ")")
-                    .write()
-                    .mode("overwrite")
-                    .partitionBy("day")
-                    .parquet(folder + "/t");
-        };
-        job.run();
-        Validate.validState(session("").read().parquet(folder + "/t").count() == 100);
+    @KnownBug(value = "partition-written-by-its-path", symptom = "day=2")
+    void norOneThatAnOverwriteWithoutAnIdHasRemoved() {
+        appendDayTwo(session("monday"));
+        overwriteWithDayOne(session(""));
+        Validate.validState(Files.notExists(folder.resolve("t/day=2")));
 
-        Throwable unused = catchThrowable(job::run);
+        Throwable unused = catchThrowable(() -> appendDayTwo(session("monday")));
 
-        assertThat(session("").read().parquet(folder + "/t").count()).isEqualTo(100);
+        assertThat(folder.resolve("t/day=2")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t", "t/day=2"})
+    void suchAPartitionIsWrittenAgainOnceItWasDeletedByHand(String deleted) throws IOException {
+        for (int i = 0; i < 2; i++) {
+            FileUtils.deleteDirectory(folder.resolve(deleted).toFile());
+            overwriteWithDayOne(session("monday-1"));
+            appendDayTwo(session("monday-2"));
+
+            assertThat(session("").read().parquet(folder + "/t").count()).isEqualTo(200);
+        }
+    }
+
+    private void appendDayTwo(SparkSession spark) {
+        spark.sql(ROWS).write().mode("append").parquet(folder + "/t/day=2");
+    }
+
+    private void overwriteWithDayOne(SparkSession spark) {
+        spark.sql("SELECT *, 1 day FROM (" + ROWS + ")")
+                .write()
+                .mode("overwrite")
+                .partitionBy("day")
+                .parquet(folder + "/t");
     }
 
     /** A driver that dies just after its commit has not yet written the receipt. */
@@ -1022,6 +1058,30 @@ class RetriedJobTest {
         assertThat(total()).isEqualTo(427);
     }
 
+    /** The test puts the marker of the running command back, as if the disk had failed to delete it. */
+    @Test
+    void norDoesOneWhoseMarkerHasStayed() throws IOException {
+        session("")
+                .sql(WITHOUT_JOIN)
+                .write()
+                .options(TestSessions.SPARKS_COMMIT)
+                .option("path", folder + "/t")
+                .saveAsTable(table);
+        List<Path> markers = new ArrayList<>();
+        MEANWHILE.set(
+                () -> FileUtils.listFiles(folder.resolve(".t.evenjoin-runs").toFile(), null, true).stream()
+                        .filter(file -> file.getName().startsWith("_unrecorded-"))
+                        .forEach(file -> markers.add(file.toPath())));
+        String overwrite = "INSERT OVERWRITE $t SELECT pausing(id), 1 FROM range(0, 100, 1, 1)";
+        run("monday", overwrite);
+        assertThat(markers).hasSize(1);
+        Files.createFile(markers.get(0));
+        run("monday", overwrite);
+        run("", "INSERT INTO $t VALUES (1, 7)");
+
+        assertAsks(overwrite);
+    }
+
     @Test
     void norDoesOneThatItsSessionRepeats() {
         createWithSparksCommit();
@@ -1105,6 +1165,40 @@ class RetriedJobTest {
         Files.move(folder.resolve("backup"), folder.resolve("t"));
 
         assertAsks(overwrite);
+    }
+
+    @Test
+    @KnownBug(value = "last-finds", symptom = "the restored rows")
+    void norIsAnOverwriteWithoutRowsSkippedAfterARestore() throws IOException {
+        String overwrite = "INSERT OVERWRITE $t PARTITION (day = 1)" + ROWS + " WHERE id + b = 1";
+        run("", BY_DAY + " LOCATION '$f/t'", "INSERT INTO $t VALUES (1, 7, 1)");
+        FileUtils.copyDirectory(
+                folder.resolve("t").toFile(), folder.resolve("backup").toFile());
+        run("monday", overwrite);
+        Validate.validState(total() == 0);
+        FileUtils.deleteDirectory(folder.resolve("t").toFile());
+        Files.move(folder.resolve("backup"), folder.resolve("t"));
+        run("", "MSCK REPAIR TABLE $t");
+        Validate.validState(total() == 7);
+
+        Throwable refusal = catchThrowable(() -> run("monday", overwrite));
+
+        assertThat(refusal != null || total() == 0)
+                .as("refused, or the restored rows are gone")
+                .isTrue();
+    }
+
+    @Test
+    @KnownBug(value = "last-finds", symptom = "100L")
+    void aRetryDoesNotTruncateWhatItsInsertWillPassOver() {
+        String[] job = {"TRUNCATE TABLE $t", "INSERT OVERWRITE $t PARTITION (day = 1) IF NOT EXISTS" + ROWS};
+        run("", BY_DAY);
+        run("monday", job);
+        Validate.validState(total() == 100);
+
+        Throwable unused = catchThrowable(() -> run("monday", job));
+
+        assertThat(total()).isEqualTo(100);
     }
 
     @ParameterizedTest

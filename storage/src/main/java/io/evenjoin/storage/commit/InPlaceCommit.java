@@ -111,7 +111,18 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
         try {
             return publishStaged(staged.complete(files, report, Manifest.FILE_NAME, steps), files, steps);
         } catch (IOException e) {
-            throw StorageFailure.committing(output, e);
+            throw hasLostItsFolder(e) ? StorageFailure.stagingGone(output, e) : StorageFailure.committing(output, e);
+        }
+    }
+
+    /** The staging directory lies inside the output, and goes with it. */
+    private boolean hasLostItsFolder(IOException failure) {
+        JobFolder folder = staged.folder();
+        try {
+            return !folder.store().exists(folder.staging()) && !folder.store().exists(folder.fenced());
+        } catch (IOException | RuntimeException unreachable) {
+            failure.addSuppressed(unreachable);
+            return false;
         }
     }
 

@@ -108,8 +108,13 @@ public record RunCommand(
         }
     }
 
-    /** Call it once the command has succeeded. */
-    public void note(Before before, Loads loads) throws IOException {
+    /** Names one execution of a command. */
+    public static String newId() {
+        return JobFolder.newJobId();
+    }
+
+    /** Call it once the command has succeeded, with the id that {@link RunRecord#noteRunningWrite} got. */
+    public void note(String id, Before before, Loads loads) throws IOException {
         List<Loads.File> after = loads.since(before.position());
         Set<String> removed = new HashSet<>(namesOf(before.files().stream()));
         List<Loads.File> added =
@@ -124,25 +129,37 @@ public record RunCommand(
             boolean removes = removal instanceof SomeRows
                     ? !before.position().equals(loads.position())
                     : !(removal instanceof NoRows);
-            record.add(new CommandNote(
-                    attempt.id(),
-                    statement,
-                    true,
-                    RunSources.now(sources),
-                    removes,
-                    before.hasOthers(),
-                    before.position(),
-                    replaced(loads, added),
-                    files));
+            record.add(
+                    id,
+                    new CommandNote(
+                            attempt.id(),
+                            statement,
+                            true,
+                            RunSources.now(sources),
+                            removes,
+                            before.hasOthers(),
+                            before.position(),
+                            replaced(loads, added),
+                            files));
         }
     }
 
     /** Likewise for a command that the run's session has made without the id. Its retry will make it again, so its files are the run's. */
-    public void noteWithoutId(Before before, Loads loads) throws IOException {
+    public void noteWithoutId(String id, Before before, Loads loads) throws IOException {
         Set<String> files = new HashSet<>(namesOf(loads.since(before.position()).stream()));
         files.removeAll(namesOf(before.files().stream()));
-        record.add(new CommandNote(
-                attempt.id(), "", false, RunSources.now(sources), false, false, before.position(), List.of(), files));
+        record.add(
+                id,
+                new CommandNote(
+                        attempt.id(),
+                        "",
+                        false,
+                        RunSources.now(sources),
+                        false,
+                        false,
+                        before.position(),
+                        List.of(),
+                        files));
     }
 
     private List<String> replaced(Loads loads, List<Loads.File> added) {

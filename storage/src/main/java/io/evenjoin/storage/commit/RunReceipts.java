@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenjoin.storage.store.Store;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.security.AccessControlException;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -47,6 +49,27 @@ record RunReceipts(RunTarget target, String run) {
         return read(PREFIX, file -> !file.getName().startsWith(PREFIX + run + "-"));
     }
 
+    /**
+     * The overwrites of any run that have replaced the target, a partition, together with a folder above it, and whose own
+     * files are all still there.
+     */
+    List<RunEntry> ofOverwritesAbove() throws IOException {
+        List<RunEntry> found = new ArrayList<>();
+        String partition = "";
+        for (Path below = target.root(); PartitionFolders.isPartition(below.getName()); below = below.getParent()) {
+            partition = below.getName() + "/" + partition;
+            RunTarget above = new RunTarget(target.hadoop(), below.getParent());
+            for (RunEntry entry : new RunReceipts(above, run).ofAllRuns()) {
+                if (entry.replaces(partition)
+                        && !entry.files().isEmpty()
+                        && above.missingFiles(entry).isEmpty()) {
+                    found.add(entry);
+                }
+            }
+        }
+        return found;
+    }
+
     Optional<Path> fileOf(RunEntry entry) throws IOException {
         Path file = pathOf(entry);
         return target.folder().files().exists(file) ? Optional.of(file) : Optional.empty();
@@ -54,6 +77,15 @@ record RunReceipts(RunTarget target, String run) {
 
     void remove(RunEntry entry) throws IOException {
         target.folder().delete(fileOf(entry).stream().toList());
+    }
+
+    /** A user may have the right to a partition alone. */
+    private List<RunEntry> ofAllRuns() throws IOException {
+        try {
+            return read(PREFIX, file -> true);
+        } catch (AccessDeniedException | AccessControlException denied) {
+            return List.of();
+        }
     }
 
     private List<RunEntry> read(String prefix, Predicate<Path> test) throws IOException {

@@ -37,6 +37,7 @@ import org.apache.hadoop.security.AccessControlException;
  *                            _ID.command    a {@link CommandNote}
  *                            _creation      the state of a {@link RunCreation}
  *                            _unrecorded    marker: the run's session has also written here without its id
+ *                            _unrecorded-ID marker: a command has begun. It counts until _ID.command is whole
  * </pre>
  *
  * <p>If the user may not write there, the record lies inside the folder, and goes when that is replaced. Readers skip all
@@ -50,6 +51,7 @@ public final class RunRecord {
     private static final String TRIMMED = "trimmed-";
     private static final String COMMAND = "command";
     private static final String UNRECORDED = "_unrecorded";
+    private static final String RUNNING = UNRECORDED + "-";
     private static final String CREATION = "_creation";
     private static final Pattern ENTRY = Pattern.compile("_([0-9a-f]{16})\\.(begun|done)");
 
@@ -131,9 +133,9 @@ public final class RunRecord {
         }
     }
 
-    /** The same for as long as a command runs, since its driver may die before it can note its files. */
-    public Closeable noteRunningWrite() throws IOException {
-        String name = UNRECORDED + "-" + JobFolder.newJobId();
+    /** The same until the command with this id is noted or has failed, since its driver may die before it can note its files. */
+    public Closeable noteRunningWrite(String id) throws IOException {
+        String name = RUNNING + id;
         beside.write(name, new byte[0]);
         return () -> beside.delete(name);
     }
@@ -188,7 +190,7 @@ public final class RunRecord {
         for (RunFolder folder : folders()) {
             for (String name : namesIn(folder)) {
                 if (name.endsWith("." + COMMAND)) {
-                    CommandNote.parse(folder.read(name).orElse(new byte[0])).ifPresent(notes::add);
+                    noteIn(folder, name).ifPresent(notes::add);
                 }
             }
         }
@@ -196,8 +198,8 @@ public final class RunRecord {
     }
 
     /** Never inside, since that would make the folder of a dropped table again. */
-    void add(CommandNote note) throws IOException {
-        beside.write(name(JobFolder.newJobId(), COMMAND), note.toJson());
+    void add(String id, CommandNote note) throws IOException {
+        beside.write(name(id, COMMAND), note.toJson());
     }
 
     void noteCreation(byte[] state) throws IOException {
@@ -212,7 +214,15 @@ public final class RunRecord {
     }
 
     boolean hasUnrecordedWrite() throws IOException {
-        return namesIn(beside).stream().anyMatch(name -> name.startsWith(UNRECORDED));
+        List<String> names = namesIn(beside);
+        for (String name : names) {
+            if (name.startsWith(RUNNING)
+                    && noteIn(beside, name(name.substring(RUNNING.length()), COMMAND))
+                            .isEmpty()) {
+                return true;
+            }
+        }
+        return names.contains(UNRECORDED);
     }
 
     RunReceipts receipts() {
@@ -316,6 +326,10 @@ public final class RunRecord {
             }
         }
         return stored.map(entry -> entry.live(job, done.isPresent(), false));
+    }
+
+    private static Optional<CommandNote> noteIn(RunFolder folder, String name) throws IOException {
+        return CommandNote.parse(folder.read(name).orElse(new byte[0]));
     }
 
     private void write(String name, byte[] content) throws IOException {

@@ -383,7 +383,7 @@ public final class RunWrite {
     /** Brings an entry up to date. Empty if its commit never happened, or if it belongs among the {@link #dropped} ones. */
     private Optional<RunEntry> settle(RunEntry entry) throws IOException {
         boolean isMissing = target.isMissing();
-        if (!isMissing && entry.isDone() && !entry.isCleared()) {
+        if (entry.isDone() && !entry.isCleared() && (!isMissing || wasOverwrittenFromAbove(entry))) {
             return Optional.of(entry);
         }
         int missing = target.missingFiles(entry).size();
@@ -403,6 +403,16 @@ public final class RunWrite {
             return Optional.of(entry.done());
         }
         return Optional.of(entry);
+    }
+
+    /** Whether a later overwrite of its table has removed the partition that an earlier try wrote. It may have kept the rows. */
+    private boolean wasOverwrittenFromAbove(RunEntry entry) throws IOException {
+        return !attempt.hasClaimed(entry)
+                && !entry.files().isEmpty()
+                && record.receipts().ofOverwritesAbove().stream()
+                        .anyMatch(above -> !above.isRefill()
+                                && !attempt.hasClaimed(above)
+                                && entry.sources().isBefore(above.sources()));
     }
 
     private void markDone(RunEntry entry) throws IOException {

@@ -148,6 +148,16 @@ public final class StorageFailure {
                         failure));
     }
 
+    /** It is no OUTPUT_EXISTS, since the new folder may have nothing that this job replaces, and a cluster then tries again. */
+    static EvenJoinException stagingGone(Object out, IOException failure) {
+        return new EvenJoinException(
+                ErrorCode.JOB_FAILED,
+                "Another job has replaced or deleted " + out
+                        + ", or has taken this job for dead. The files that this job had staged there are gone, and it has committed nothing.",
+                "Run this job again if it should write to what is there now.",
+                failure);
+    }
+
     public static EvenJoinException countsDisagree(String problem) {
         return new EvenJoinException(
                 ErrorCode.COUNTS_DISAGREE, problem + ".", "Nothing was committed. Run the same command again.");

@@ -98,6 +98,19 @@ class NestedWritersTest {
     }
 
     @Test
+    void anOverwriteOfPartitionsThatLosesItsFolderDoesNotBlameTheFileSystem() throws IOException {
+        assertThat(losingTo(List.of("day=3 whole")))
+                .hasMessageContaining("Another job has replaced")
+                .hasMessageNotContaining("file system");
+    }
+
+    @Test
+    @KnownBug(value = "loser-blames-the-file-system", symptom = "[JOB_FAILED] Another job has replaced")
+    void itSaysThatItsOutputHasChangedIfTheWinnerHasFilledItsPartitions() throws IOException {
+        assertThat(losingTo(List.of("day=1 whole"))).hasMessageContaining("[OUTPUT_EXISTS]");
+    }
+
+    @Test
     void anAppendNeitherBuriesAFolderThatIsSetAsideNorDeniesItsOwnPart() throws IOException {
         for (int call = 0; ; call++) {
             CommitFixture fixture = fixtureWithOld();
@@ -285,6 +298,22 @@ class NestedWritersTest {
         commit(inPlace(fixture, reader, appending(NEW)).withCatalog("table").creatingInOneStep(), KEEP, NEW);
 
         assertThat(seen).isSubsetOf(List.of(List.of(), NEW));
+    }
+
+    /** The whole folder is replaced while an overwrite sorts its staged files into partitions. Returns that one's failure. */
+    private Throwable losingTo(List<String> winner) throws IOException {
+        CommitFixture fixture = fixtureWithOld();
+        AtomicBoolean hasCome = new AtomicBoolean();
+        FaultInjector rival = FaultInjector.none().telling(call -> {
+            if (call.contains("/result/day=1/") && !hasCome.getAndSet(true)) {
+                commit(fixture.output().asInSpark(), OVERWRITE, winner);
+            }
+        });
+
+        Throwable failure = catchThrowable(() -> commit(inPlace(fixture, rival, REPLACING), OVERWRITE, NEW));
+
+        assertThat(visible(fixture, "out")).isEqualTo(winner);
+        return failure;
     }
 
     private List<String> afterACompactionOfItsRows() throws IOException {

@@ -1,0 +1,23 @@
+# A retry brought back a partition that was written by its path
+
+**Found by** [the recorded check of the promises](runs/promise-check-0.4.md#the-eight-violations).
+
+**How it showed.** A run wrote `DIR/day=2` by that path. It or another run then overwrote `DIR` with other days. The retry succeeded, and left 10,000 rows too many.
+
+**Cause.** The partition is a target of its own, and a write runs again if its folder is gone. Nothing asked why it had gone.
+
+| option | verdict |
+| --- | --- |
+| Ask whenever a partition's folder is gone and its table's is not. | Not built. It would refuse the ordinary job that deletes its partition and writes it again. |
+| Keep one record for a table and its partitions. | Not built. It changes the paths in every entry, and every decision that compares them. |
+| Skip the write if a later overwrite has removed it. | Not built. The job may read that partition before its overwrite, and would then compute from no rows. The guard against that knows only one target. |
+| **Ask in that case.** | Chosen. The retry already asked if the overwrite had filled that partition. |
+
+**Fix.** If an earlier try's partition is gone, `RunWrite` looks at the receipts in the folders above it. Its entry then counts as one whose files were removed, and not dropped, if an overwrite there came later and has all its files.
+The retry fails with `AMBIGUOUS_RERUN` before it writes, and `complete` skips the statement. An overwrite that this try has passed, or that only wrote dropped rows again, does not count. Nor does one that the retry has truncated, since its files are gone.
+
+**What is left.** An overwrite leaves no receipt if it has no run id, if Spark commits it, or if it is the command `join`. After those, after one without rows, and after one that has since lost a file, the partition looks as if it was deleted by hand, and is written again.
+
+**Tests.** `RetriedJobTest.aRetryDoesNotBringBackAPartitionThatWasWrittenByItsPath` failed without the fix, and the check's script now passes. The test after it shows what is left, and the next one has the retries that must still write.
+
+**Cost.** Such a retry needs a person, even where writing the partition again would have done no harm. A first try makes no further call.
