@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the last fixes. Version 0.3 commits the right rows.
 
-**How it showed.** A batch over JSON refused `day >= left('2027-01-05 03:00', 10)`, and the same with `to_date`, `lpad`, `now()` less an interval, or `(SELECT '2027-01-05')`.
+**How it showed.** A batch over JSON refused `day >= left('2027-01-05 03:00', 10)`, and the same with `to_date`, `now()` less an interval, or `(SELECT '2027-01-05')`.
 
 **Cause.** [The check of inferred text](inferred-text.md) needs the constant's spelling, and sees the plan before the optimizer. These expressions have no value until Spark's first rules replace them.
 
@@ -10,3 +10,5 @@
 We did not use the session's whole optimizer, which would also list the tables of a subquery. A subquery over a table is still refused, since its spelling is unknown.
 
 **Test.** `StatementInputsTest.andWithOneThatOnlyTheOptimizerComputes`, which was an expected failure.
+
+**A wrong guess** was that `h > lpad('9', 2, '0')` on the JSON strings `09` and `10` had the same cause. It is refused against the literal `'09'` too, as the manual says of any figures in JSON's strings.

@@ -11,7 +11,8 @@ pandas names the folder of a time `day=2027-01-05%2000%3A00%3A00.000000000`. We 
 **Fix.** Such a column gets the mark that [JSON's ISO times](inferred-text.md) have. Ordering it against another form is then refused with the remedy, a `CAST`.
 A marked column that has a midnight is now also refused in `=` and `IN` with a quoted date, in JSON too. A `DATE` or `TIMESTAMP` constant still works.
 
-We did not infer a timestamp, although that would make every such filter right. The manual promises that a folder's value keeps its spelling, and the column would change its type in users' results.
+We did not infer a timestamp, although that made the filter right. The manual promises that a folder's value keeps its spelling, and the column would change its type in users' results.
+When we tried it under `Europe/Berlin`, the folders of 02:00 and 03:00 on 2027-03-28 also became one value, since that day has no 02:00 there. By the code, times without a fraction have that fault already.
 A first version tested equality on computed text too. By reading, that would have refused `split(day, ' ')[0] = '2027-01-05'`.
 
 **Test.** `InferredTextTest.theFoldersThatPandasMakesForTimesAreComparedAsTimesOrNotAtAll`.
