@@ -21,3 +21,23 @@ The retry fails with `AMBIGUOUS_RERUN` before it writes, and `complete` skips th
 **Tests.** `RetriedJobTest.aRetryDoesNotBringBackAPartitionThatWasWrittenByItsPath` failed without the fix, and the check's script now passes. The test after it shows what is left, and the next one has the retries that must still write.
 
 **Cost.** Such a retry needs a person, even where writing the partition again would have done no harm. A first try makes no further call.
+
+## The same within one session
+
+**Found by** a later independent recorder of requests.
+
+**How it showed.** A run overwrote one partition through its table, and another run overwrote the table without that partition. The first session repeated its statement, which succeeded and brought the partition back. A new session got `AMBIGUOUS_RERUN`.
+
+**Cause.** A session's repeat counted as a retry only if its files were there, or another run had put files in their place. Otherwise it counted as the program's next step, and ran.
+
+| option | verdict |
+| --- | --- |
+| Skip it, in any session. | Not built. A job may clear its table under a new id in each try, and then load it under a fixed one. That load would be lost. |
+| Ask whenever the files are gone. | Not built. It would refuse a session that deletes its partition by hand and writes it again. |
+| **Take it for a retry if another run's receipt explains the loss.** | Chosen. It then gets the question that a new session gets. |
+
+**What is left.** An overwrite that has left no receipt, or has since lost a file, explains nothing, and the repeat runs.
+
+**Tests.** `RetriedJobTest.aRetryWithinItsSessionDoesNotBringBackAPartitionThatAnotherRunHasRemoved` failed without the fix. The test after it shows what is left.
+
+**Cost.** A session that overwrites its table under one id, and means to fill a partition again under an id that it has used for that, must take a new id.

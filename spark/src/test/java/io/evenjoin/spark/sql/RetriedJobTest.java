@@ -685,6 +685,29 @@ class RetriedJobTest {
     }
 
     @Test
+    void aRetryWithinItsSessionDoesNotBringBackAPartitionThatAnotherRunHasRemoved() {
+        assertThat(repeatAfterAnOverwriteBy("tuesday")).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(total()).isEqualTo(7);
+    }
+
+    @Test
+    @KnownBug(value = "partition-written-by-its-path", symptom = "107L")
+    void norDoesItAfterAnOverwriteWithoutAnId() {
+        Throwable unused = repeatAfterAnOverwriteBy("");
+
+        assertThat(total()).isEqualTo(7);
+    }
+
+    private Throwable repeatAfterAnOverwriteBy(String id) {
+        SparkSession spark = session("monday");
+        String load = "INSERT OVERWRITE $t PARTITION (day = 3)" + ROWS;
+        run(spark, BY_DAY, load);
+        run(id, "INSERT OVERWRITE $t SELECT *, 4 FROM (" + ROWS + " WHERE b < 7)");
+        Validate.validState(total() == 7);
+        return catchThrowable(() -> run(spark, load));
+    }
+
+    @Test
     void aWriteInTheDefaultModeIsSkippedAfterItsRunHasReplacedIt() {
         for (int i = 0; i < 2; i++) {
             SparkSession spark = session("monday");

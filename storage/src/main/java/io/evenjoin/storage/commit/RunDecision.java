@@ -186,7 +186,7 @@ record RunDecision(
             return false;
         }
         List<String> missing = effect.appends() ? List.of() : record.target().missingFiles(entry);
-        return missing.isEmpty() || record.hasAnotherRunReplaced(entry, missing);
+        return missing.isEmpty() || record.hasAnotherRunRemoved(entry, missing);
     }
 
     private void requireNoRepeat(List<String> replaced) throws IOException {

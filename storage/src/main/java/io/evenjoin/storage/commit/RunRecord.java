@@ -245,12 +245,22 @@ public final class RunRecord {
 
     /** Whether overwrites of other runs stand where these files of a finished overwrite were, and have come later. A backup brings back earlier ones. */
     boolean hasAnotherRunReplaced(RunEntry entry, List<String> files) throws IOException {
+        return wentWithOverwrites(entry, files, other -> other.files().stream().anyMatch(entry::replaces));
+    }
+
+    /** The same, even if those overwrites have put nothing in their place. */
+    boolean hasAnotherRunRemoved(RunEntry entry, List<String> files) throws IOException {
+        return wentWithOverwrites(entry, files, other -> true);
+    }
+
+    private boolean wentWithOverwrites(RunEntry entry, List<String> files, Predicate<RunEntry> counts)
+            throws IOException {
         List<String> left = new ArrayList<>(files);
         for (RunEntry other : entry.isDone() && entry.isOverwrite() ? receipts.ofOtherRuns() : List.<RunEntry>of()) {
             if (!other.isRefill()
                     && entry.sources().isBefore(other.sources())
                     && left.stream().anyMatch(other::replaces)
-                    && other.files().stream().anyMatch(entry::replaces)
+                    && counts.test(other)
                     && target.missingFiles(other).isEmpty()) {
                 left.removeIf(other::replaces);
             }
