@@ -10,7 +10,9 @@
 
 **Fix.** The files that a statement scans pass through it too, and so do the paths of `sql`. A reader that follows a log, such as Spark's of a stream's whole output, is not concerned.
 
-**Tests.** `StatementInputsTest.aFolderIsRefusedIfOnlyALogKnowsItsFiles` and `SqlCommandTest.aPathIsRefusedIfOnlyALogKnowsItsFiles`.
+An independent test found that the first version failed `sql` on `BETWEEN` over a partition column, since it evaluated the filters of a plan that was not yet optimized. `sql` now checks all folders of a path.
+
+**Tests.** `StatementInputsTest.aFolderIsRefusedIfOnlyALogKnowsItsFiles`, `SqlCommandTest.aPathIsRefusedIfOnlyALogKnowsItsFiles` and `thePartitionsOfAPathMayHaveAnyFilter`.
 
 **Cost.** A statement asks for four names in each folder that it scans, and in those above. That was not timed.
 

@@ -117,6 +117,14 @@ class SqlCommandTest {
     }
 
     @Test
+    void thePartitionsOfAPathMayHaveAnyFilter() throws Exception {
+        work.write("t/day=2027-01-04/1.parquet", "SELECT 1 k").write("t/day=2027-01-05/1.parquet", "SELECT 2 k");
+        String query = "SELECT k FROM parquet.`%s` WHERE day BETWEEN to_date('2027-01-05') AND '2027-01-06'";
+
+        assertThat(sql(query.formatted(work.path("t"))).out()).startsWith("k\n2\n{");
+    }
+
+    @Test
     @KnownBug(value = "paths-in-sql", symptom = "answered")
     void aCutRecordInAPathFailsTheQuery() throws Exception {
         Path file = Files.writeString(work.path("cut.json"), "{\"k\": 1}\n{\"k\": 2");

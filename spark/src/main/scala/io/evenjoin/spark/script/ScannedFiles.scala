@@ -38,8 +38,16 @@ object ScannedFiles extends PredicateHelper {
       LocalListing.lacksFiles(roots.toSet.asJava, listed.toSet.asJava, path => path.getName.contains("=") || names.accept(path))
     }
 
-  /** Throws if it takes the files of a table format or a stream for a plain table. A reader of their logs has an index of its own. */
-  def requireNoTableLog(plan: LogicalPlan): Unit = for (scan <- scans(plan)) scan.relation.location match {
+  /** Throws if it takes the files of a table format or a stream for a plain table. */
+  def requireNoTableLog(plan: LogicalPlan): Unit = scans(plan).foreach(requireNoTableLog)
+
+  /** The same for an analysed query, whose views have had that check. Its conditions cannot be evaluated yet. */
+  def requireNoTableLogOutsideViews(query: LogicalPlan): Unit =
+    scans(query.transformDownWithSubqueries { case view: View => LocalRelation(view.output) })
+      .foreach(scan => requireNoTableLog(scan.copy(conditions = Nil)))
+
+  /** A reader that follows a log has an index of its own. */
+  private def requireNoTableLog(scan: Scan): Unit = scan.relation.location match {
     case _: InMemoryFileIndex | _: CatalogFileIndex =>
       val hadoop = scan.relation.sparkSession.sessionState.newHadoopConfWithOptions(scan.relation.options)
       for (files <- scan.files.groupBy(_.getPath.toUri.resolve("/")).values; first = files.head.getPath) {
@@ -48,10 +56,6 @@ object ScannedFiles extends PredicateHelper {
       }
     case _ =>
   }
-
-  /** The same for an analysed query, whose views have had that check. */
-  def requireNoTableLogOutsideViews(query: LogicalPlan): Unit =
-    requireNoTableLog(query.transformDownWithSubqueries { case view: View => LocalRelation(view.output) })
 
   private def scansOf(table: LogicalRelation, plan: LogicalPlan): Seq[Scan] = scans(plan).filter(_.source == scans(table).head.source)
 
