@@ -98,21 +98,29 @@ public final class NumbersAsText {
 
     private static final String DECLARABLE = "evenjoin.declarable";
 
-    /** An input's column, with its mark. */
-    private record Source(String column, boolean isDeclarable, TextMark mark) {
+    /**
+     * An input's column, with its mark.
+     *
+     * @param isCopy whether the value is that column's own, and not computed from it
+     */
+    private record Source(String column, boolean isDeclarable, TextMark mark, boolean isCopy) {
         static Optional<Source> of(Attribute column) {
             return Optional.of(column.metadata())
                     .filter(stored -> stored.contains(MARK))
                     .map(stored -> new Source(
-                            column.name(), stored.contains(DECLARABLE), TextMark.of(stored.getMetadata(MARK))));
+                            column.name(), stored.contains(DECLARABLE), TextMark.of(stored.getMetadata(MARK)), true));
         }
 
         Source or(Source other) {
-            return new Source(column, isDeclarable, mark.or(other.mark));
+            return new Source(column, isDeclarable, mark.or(other.mark), isCopy && other.isCopy);
+        }
+
+        Source computed(TextMark left) {
+            return new Source(column, isDeclarable, left, false);
         }
 
         Optional<Source> field(String name) {
-            return mark.field(name).map(inner -> new Source(column, isDeclarable, inner));
+            return mark.field(name).map(inner -> new Source(column, isDeclarable, inner, isCopy));
         }
 
         String remedy() {
@@ -244,14 +252,13 @@ public final class NumbersAsText {
             return operand.field(fields.field().name());
         }
         if (RESPELLING.contains(value.prettyName())) {
-            return Optional.of(new Source(operand.column(), operand.isDeclarable(), TextMark.UNKNOWN));
+            return Optional.of(operand.computed(TextMark.UNKNOWN));
         }
         if (keepsAtMostADate(value)) {
-            return Optional.of(new Source(
-                    operand.column(), operand.isDeclarable(), operand.mark().withoutTime()));
+            return Optional.of(operand.computed(operand.mark().withoutTime()));
         }
         boolean isSettled = value instanceof Cast cast && !operand.isDeclarable() && !ImplicitCasts.isOne(cast);
-        return isSettled ? Optional.empty() : Optional.of(operand);
+        return isSettled ? Optional.empty() : Optional.of(operand.computed(operand.mark()));
     }
 
     private static boolean keepsAtMostADate(Expression value) {
@@ -308,10 +315,12 @@ public final class NumbersAsText {
         } else if (expression instanceof LessThan || expression instanceof GreaterThanOrEqual) {
             requireNoMidnightAfter(operands.get(1), operands.get(0));
         } else if (expression instanceof EqualTo || expression instanceof EqualNullSafe || expression instanceof In) {
-            // What is computed from a time may well be its date.
+            // What is computed from a time may well be its date, and a column of several forms may hold dates.
             operands.stream()
-                    .filter(operand -> operand instanceof Attribute column
-                            && Source.of(column).isPresent())
+                    .filter(operand -> sourceOf(operand)
+                            .filter(source ->
+                                    source.isCopy() && source.mark().spelling().isPresent())
+                            .isPresent())
                     .forEach(time -> operands.forEach(other -> requireNoMidnightAfter(time, other)));
         }
         ImplicitCasts.requireNoRoundingIn(expression);

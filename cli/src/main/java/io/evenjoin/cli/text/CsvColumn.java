@@ -19,7 +19,6 @@ import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.NullType;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
-import org.apache.spark.sql.types.TimestampNTZType;
 
 /** Infers the type of a CSV's column. It is text unless another type keeps every value, so 007 and 1,5 are text. */
 public final class CsvColumn {
@@ -69,9 +68,11 @@ public final class CsvColumn {
     public static Optional<TextMark> markOfTimes(List<String> values) {
         CsvColumn column = new CsvColumn();
         values.forEach(column::add);
-        boolean areDays =
-                column.kind instanceof TimestampNTZType && values.stream().allMatch(MIDNIGHT.asMatchPredicate());
-        return areDays ? column.mark(TYPES_THAT_KEEP.get(DataTypes.DateType)) : column.markAsText();
+        Set<String> exactTypes = new HashSet<>(TYPES_THAT_KEEP.getOrDefault(column.kind, Set.of()));
+        if (!exactTypes.isEmpty() && values.stream().allMatch(MIDNIGHT.asMatchPredicate())) {
+            exactTypes.add("DATE");
+        }
+        return column.mark(exactTypes);
     }
 
     void add(String value) {

@@ -215,6 +215,24 @@ class InferredTextTest extends InputFixture {
         }
     }
 
+    @Test
+    void onlyAMidnightItselfIsRefusedEqualityWithItsDate() throws IOException {
+        Dataset<Row> table = read(save("utc=2027-01-05%2000%3A00%3A00.000000000Z/t.json", """
+                                {"k": 1, "e": {"day": "2027-01-05T00:00:00"}, "until": "2027-01-05T00:00:00"}
+                                {"k": 2, "e": {"day": "2027-01-06T00:00:00"}, "until": "9999-12-31"}
+                                """)
+                .getParent()
+                .getParent());
+        Dataset<Row> derived = table.selectExpr("k", "e.day copy", "split(e.day, 'T')[0] computed");
+
+        assertRefused(() -> rows(table.where("e.day = '2027-01-05'")), UNREADABLE_COLUMN, "midnight");
+        assertRefused(() -> rows(derived.where("copy = '2027-01-05'")), UNREADABLE_COLUMN, "midnight");
+        assertThat(rows(derived.where("computed = '2027-01-05'").select("k"))).isEqualTo("[1]");
+        assertThat(rows(table.where("until = '9999-12-31' AND utc = DATE '2027-01-05'")
+                        .select("k")))
+                .isEqualTo("[2]");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

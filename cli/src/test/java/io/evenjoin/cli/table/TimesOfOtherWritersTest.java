@@ -28,6 +28,15 @@ class TimesOfOtherWritersTest extends InputFixture {
     }
 
     @Test
+    @KnownBug(value = "times-of-other-writers", symptom = "looks like numbers or dates")
+    void aFoldersTimeMayBeBeforeAShorterSpelling() throws IOException {
+        save("at=2027-01-05%2009%3A00%3A00.000000/t.csv", "k\n1\n");
+
+        assertThatCode(() -> rows(read(folder).where("at < '2027-01-05 11:00:00'")))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
     @KnownBug(value = "times-of-other-writers", symptom = NOT_REFUSED)
     void theNanosecondsOfInt96AreNotCut() throws IOException {
         Path file = place("t.parquet");
