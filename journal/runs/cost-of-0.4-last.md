@@ -32,3 +32,36 @@ Every result of `join` passed `verify`. In all six runs, `join`, `verify` and SQ
 The 15 appends left 15,863,220 rows, which is 15 times the small result. SQL's results were only counted, and the batches' results were not checked.
 
 No fix was timed alone. Inputs of CSV and ORC, packed results, Iceberg and Delta tables, retries, clusters and object stores were not timed.
+
+## A later build
+
+The same comparison ran again with the new seed 50110. "Before" is still d16256df, and "after" is 64dcaa5f. Each cell has the seconds of all three runs in their order.
+
+| job | before | after | ratio |
+| --- | --- | --- | --- |
+| `join`, small | 3.61, 2.72, 2.83 | 3.42, 2.71, 2.80 | 0.99 |
+| `join`, large | 6.66, 5.24, 5.60 | 5.20, 5.67, 5.63 | 1.01 |
+| `join`, copied | 3.60, 4.07, 4.07 | 4.08, 4.13, 3.97 | 1.00 |
+| `batch`, small | 2.85, 2.95, 3.03 | 2.87, 3.05, 2.89 | 0.98 |
+| `batch`, large | 6.01, 5.70, 5.94 | 5.74, 6.10, 5.64 | 0.97 |
+| `batch`, copied | 3.87, 4.19, 4.28 | 4.19, 4.39, 4.37 | 1.04 |
+| `verify`, small | 2.25, 2.38, 2.44 | 2.34, 2.52, 2.55 | 1.06 |
+| `verify`, large | 8.61, 8.25, 8.92 | 12.33, 13.49, 12.67 | 1.47 |
+| `verify`, copied | 4.47, 4.60, 4.88 | 5.18, 5.59, 5.17 | 1.13 |
+| SQL, small, to Parquet | 2.022, 1.764, 1.976 | 1.993, 1.922, 2.153 | 1.01 |
+| SQL, small, to CSV | 2.861, 3.083, 3.030 | 2.860, 3.107, 2.803 | 0.94 |
+| SQL, small, `saveAsTable` | 1.738, 1.847, 1.874 | 1.801, 1.786, 2.000 | 0.98 |
+| SQL, small, an append under a run id | 0.565, 0.562, 0.566 | 0.668, 0.644, 0.644 | 1.14 |
+| SQL, large | 2.857, 2.645, 2.573 | 2.536, 2.864, 2.619 | 0.99 |
+| SQL, copied | 1.900, 1.531, 1.497 | 2.249, 1.653, 1.856 | 1.21 |
+
+Three costs show, since their ranges do not overlap. `verify` takes 47% longer for the large result and 13% longer for the copied one. An append under a run id takes 14% longer, or 0.08 seconds; above, it took 5% longer and its ranges overlapped.
+The ranges of the twelve other jobs overlap, so the costs of `join` and `batch` above and the gain of `saveAsTable` did not show again. SQL's write of copied chunks takes 21% longer, but its ranges are wide.
+64dcaa5f was not timed against ef0cc8f7, so these runs do not show that the fixes between them changed any cost.
+
+**The check for table formats' logs (34f4df0b) was not timed.** It runs in a batch's SQL statements and in `evenjoin sql`. The script's batches hold only a join's arguments, and its SQL jobs are writes from PySpark.
+
+The machine's cores waited for the host's for 8, 4 and 10 seconds in the runs of "before", and for 4, 20 and 11 seconds in those of "after".
+
+Every result of `join` passed `verify`. In all six runs, `join`, `verify` and SQL gave the same row counts: 1,070,978 for `small`, 1,279,620,953 for `large` and 1,000,000 for `copied`.
+The 15 appends left 16,064,670 rows, which is 15 times the small result. SQL's results were only counted, and the batches' results were not checked.
