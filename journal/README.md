@@ -600,6 +600,7 @@ One entry for each bug:
 - [A batch refused ISO days against some computed constants](bug-04-days-against-computed-constants.md)
 - [A hash of inferred text was refused](bug-04-hash-of-inferred-text.md)
 - [Statements read folders otherwise than `join` does](bug-04-paths-in-statements.md)
+- [`join` failed on `to_date` or `ILIKE` in a filter of partitions](bug-04-filter-of-partitions-asserts.md)
 - [Under `inferSchema`, a statement makes numbers of codes](bug-04-codes-under-infer-schema.md)
 - [ISO days could not be compared with a computed day](bug-04-iso-days-against-a-computed-day.md)
 - [A rule of dashes after a bracketed comment broke a batch of 0.3](bug-04-dashes-after-a-comment.md)

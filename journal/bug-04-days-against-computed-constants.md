@@ -12,3 +12,11 @@ We did not use the session's whole optimizer, which would also list the tables o
 **Test.** `StatementInputsTest.andWithOneThatOnlyTheOptimizerComputes`, which was an expected failure.
 
 **A wrong guess** was that `h > lpad('9', 2, '0')` on the JSON strings `09` and `10` had the same cause. It is refused against the literal `'09'` too, as the manual says of any figures in JSON's strings.
+
+## What is left
+
+An independent test of the fixes found these refusals. It was too late to test a fix, so none was tried.
+
+- `date_add` and `date_sub` of an ISO time. By reading, Spark does not mark them as functions that cast their input, which is how [the check](bug-04-hash-of-inferred-text.md) knows a function of days. `aDayMayBeAddedToAnIsoTime` shows it.
+- A constant that comes from a CTE, which `Constants` does not follow.
+- The files of a table format's log itself, which [the check for such logs](bug-04-paths-in-statements.md) takes for a part of the table.

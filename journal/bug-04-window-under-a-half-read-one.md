@@ -22,6 +22,6 @@ So a window that is ordered by a cast is now also shared between a use of all ro
 **What is left.** Uses whose filters only overlap stay apart, as `norOneThatTheyComputeForDifferentRows` shows.
 
 An independent test of the fix found that it judges a use only by its own filters. Spark may also prune partitions by a join above the window, and a shared result reads them all. A cast of `n/a` in such a partition then fails, where Spark and 0.3 finish.
-Uses with equal filters already failed so. To leave such windows apart would trade that explicit error for lost rows, so we kept the fix.
+Uses with equal filters already failed so. To leave such windows apart would trade that explicit error for lost rows, so we kept the fix. `norDoesABadValueInAPartitionThatAJoinPrunes` shows it.
 
 **Cost.** These queries now store the window's result in a shuffle, and a join above it prunes no partition, as without the cast. That was not timed.

@@ -8,6 +8,7 @@ import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.commons.lang3.Validate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,6 +171,15 @@ class StatementInputsTest {
                 .isEqualTo("refused");
         assertThat(outcome("header false", "count_if(_c0 >= (SELECT '2001-1-5' FROM t LIMIT 1))"))
                 .isEqualTo("refused");
+    }
+
+    @Test
+    @KnownBug(value = "days-against-computed-constants", symptom = "refused")
+    void aDayMayBeAddedToAnIsoTime() throws Exception {
+        save("t.csv", "2027-01-04T10:00:00\n");
+        Validate.validState(outcome("header false", "day(add_months(_c0, 1))").equals("committed 4"));
+
+        assertThat(outcome("header false", "day(date_add(_c0, 1))")).isEqualTo("committed 5");
     }
 
     @Test

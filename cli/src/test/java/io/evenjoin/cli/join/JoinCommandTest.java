@@ -111,6 +111,19 @@ class JoinCommandTest {
         work.join("--on=k", "--partition=p=" + given, "--overwrite").failed(2, "OUTPUT_EXISTS", "p=" + stored);
     }
 
+    @Test
+    void aFilterOfPartitionsMayCallWhatOnlyTheOptimizerComputes() throws Exception {
+        work.write("left/day=2027-01-04/c=de/1.parquet", "SELECT 1 k")
+                .write("left/day=2027-01-05/c=de/1.parquet", "SELECT 1 k")
+                .write("left/day=2027-01-05/c=us/1.parquet", "SELECT 1 k")
+                .write("right/1.parquet", "SELECT 1 k");
+
+        work.join("--on=k", "--select=c", "--left-filter=day = to_date('2027-01-05') AND c ILIKE 'DE'")
+                .succeeded();
+
+        assertThat(work.rows()).containsExactly("de");
+    }
+
     /** They also escape each byte of a letter outside ASCII, and Spark reads each as a letter. */
     @Test
     @EnabledIfSystemProperty(named = "sun.jnu.encoding", matches = "UTF-8")

@@ -9,7 +9,7 @@ import org.apache.hadoop.fs.{FileStatus, Path}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.FileSourceOptions
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation
-import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap, Expression, PredicateHelper, SubqueryExpression, Unevaluable}
+import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap, Expression, PredicateHelper, RuntimeReplaceable, SubqueryExpression, Unevaluable}
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LeafNode, LogicalPlan}
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
 import org.apache.spark.sql.execution.datasources._
@@ -217,6 +217,8 @@ object ScannedFiles extends PredicateHelper {
   /** Spark evaluates anything else, such as a Python UDF, on the rows of all partitions. */
   private def selectsPartitions(filter: Expression): Boolean = !filter.exists {
     case _: Attribute | _: SubqueryExpression => false
+    // Only a plan that is not yet optimized has one, and it cannot be evaluated. All partitions then count.
+    case _: RuntimeReplaceable => true
     case other => other.isInstanceOf[Unevaluable]
   }
 

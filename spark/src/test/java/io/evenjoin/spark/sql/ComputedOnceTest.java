@@ -194,6 +194,30 @@ class ComputedOnceTest {
     }
 
     @Test
+    @KnownBug(value = "computed-once", symptom = "CAST_INVALID_INPUT")
+    void norDoesABadValueInAPartitionThatAJoinPrunes(@TempDir Path folder) {
+        spark.conf().set(Setting.MODE.key(), "auto");
+        spark.conf().set("spark.sql.ansi.enabled", true);
+        spark.sql("SELECT id, if(id % 2 = 0, '1', 'n/a') day, int(id % 2) + 1 region FROM range(0, 2000, 1, 1)")
+                .write()
+                .partitionBy("region")
+                .parquet(folder + "/clicks");
+        spark.sql("SELECT * FROM VALUES (1, 'ok'), (2, 'test') v(region, name)")
+                .coalesce(1)
+                .write()
+                .parquet(folder + "/regions");
+
+        String query = """
+                WITH w AS (SELECT *, row_number() OVER (PARTITION BY region ORDER BY int(day)) n FROM parquet.`%1$s/clicks`),
+                  g AS (SELECT w.* FROM w JOIN parquet.`%1$s/regions` USING (region) WHERE name = 'ok')
+                SELECT count(a.n), sum(a.n) FROM g a JOIN g b ON a.region = b.region AND b.n = 1""".formatted(folder);
+        Validate.validState(sessions.sparksRows(query).size() == 1);
+
+        assertThatCode(() -> assertThat(spark.sql(query).collectAsList()).hasToString("[[1000,500500]]"))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
     void aSumThatMustKeepSparksDigitsIsComputedOnceToo() {
         spark.sql("SELECT k, sum(x) d, max(y) e FROM t GROUP BY k").createOrReplaceTempView("picked");
 
