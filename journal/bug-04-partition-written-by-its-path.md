@@ -16,9 +16,12 @@
 **Fix.** If an earlier try's partition is gone, `RunWrite` looks at the receipts in the folders above it. Its entry then counts as one whose files were removed, and not dropped, if an overwrite there came later and has all its files.
 The retry fails with `AMBIGUOUS_RERUN` before it writes, and `complete` skips the statement. An overwrite that this try has passed, or that only wrote dropped rows again, does not count. Nor does one that the retry has truncated, since its files are gone.
 
-**What is left.** An overwrite leaves no receipt if it has no run id, if Spark commits it, or if it is the command `join`. After those, after one without rows, and after one that has since lost a file, the partition looks as if it was deleted by hand, and is written again.
+**A mistake of the first fix.** An independent test deleted the table, wrote it under a new id, and then reran the task that adds the partition. That was refused, although the deletion had removed the partition. An overwrite that found no file no longer counts (`soIsOneWhoseTableWasDeletedAndWrittenUnderANewId`).
 
-**Tests.** `RetriedJobTest.aRetryDoesNotBringBackAPartitionThatWasWrittenByItsPath` failed without the fix, and the check's script now passes. The test after it shows what is left, and the next one has the retries that must still write.
+**What is left.** An overwrite leaves no receipt if it has no run id, if Spark commits it, if it is the command `join`, or if its driver dies just after the commit. After those, after one without rows, and after one that has since lost a file, the partition looks as if it was deleted by hand, and is written again.
+So it is in a retry within one session, where the same statements may be the rounds of a loop. The same test found that case and the dead driver. Neither was tried, since each wider check risks refusing a sound job.
+
+**Tests.** `RetriedJobTest.aRetryDoesNotBringBackAPartitionThatWasWrittenByItsPath` failed without the fix, and the check's script now passes. The two tests after it show what is left, and the next two have the retries that must still write.
 
 **Cost.** Such a retry needs a person, even where writing the partition again would have done no harm. A first try makes no further call.
 
@@ -36,7 +39,7 @@ The retry fails with `AMBIGUOUS_RERUN` before it writes, and `complete` skips th
 | Ask whenever the files are gone. | Not built. It would refuse a session that deletes its partition by hand and writes it again. |
 | **Take it for a retry if another run's receipt explains the loss.** | Chosen. It then gets the question that a new session gets. |
 
-**What is left.** An overwrite that has left no receipt, or has since lost a file, explains nothing, and the repeat runs.
+**What is left.** An overwrite that has left no receipt, or has since lost a file, explains nothing, and the repeat runs. It rightly does after one that found no file (`itWritesThatPartitionAgainIfTheTableWasDeletedFirst`).
 
 **Tests.** `RetriedJobTest.aRetryWithinItsSessionDoesNotBringBackAPartitionThatAnotherRunHasRemoved` failed without the fix. The test after it shows what is left.
 

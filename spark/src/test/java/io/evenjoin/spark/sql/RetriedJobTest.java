@@ -520,6 +520,25 @@ class RetriedJobTest {
         assertThat(folder.resolve("t/day=2")).doesNotExist();
     }
 
+    /** The job is retried in its session, or its driver has died just after the overwrite, before it wrote the receipt. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @KnownBug(value = "partition-written-by-its-path", symptom = "day=2")
+    void norInItsSessionOrAfterACrash(boolean hasDied) throws IOException {
+        SparkSession first = session("monday");
+        appendDayTwo(first);
+        overwriteWithDayOne(first);
+        Validate.validState(Files.notExists(folder.resolve("t/day=2")));
+        for (String name :
+                folder.resolve("t").toFile().list((parent, each) -> hasDied && each.startsWith(".evenjoin-write-"))) {
+            Files.delete(folder.resolve("t").resolve(name));
+        }
+
+        Throwable unused = catchThrowable(() -> appendDayTwo(hasDied ? session("monday") : first));
+
+        assertThat(folder.resolve("t/day=2")).doesNotExist();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"t", "t/day=2"})
     void suchAPartitionIsWrittenAgainOnceItWasDeletedByHand(String deleted) throws IOException {
@@ -527,6 +546,17 @@ class RetriedJobTest {
             FileUtils.deleteDirectory(folder.resolve(deleted).toFile());
             overwriteWithDayOne(session("monday-1"));
             appendDayTwo(session("monday-2"));
+
+            assertThat(session("").read().parquet(folder + "/t").count()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void soIsOneWhoseTableWasDeletedAndWrittenUnderANewId() throws IOException {
+        for (int i = 0; i < 2; i++) {
+            FileUtils.deleteDirectory(folder.resolve("t").toFile());
+            overwriteWithDayOne(session("try-" + i));
+            appendDayTwo(session("monday"));
 
             assertThat(session("").read().parquet(folder + "/t").count()).isEqualTo(200);
         }
@@ -696,6 +726,19 @@ class RetriedJobTest {
         Throwable unused = repeatAfterAnOverwriteBy("");
 
         assertThat(total()).isEqualTo(7);
+    }
+
+    @Test
+    void itWritesThatPartitionAgainIfTheTableWasDeletedFirst() throws IOException {
+        SparkSession spark = session("monday");
+        run("", BY_DAY + " LOCATION '$f/t'");
+        for (int i = 0; i < 2; i++) {
+            FileUtils.deleteDirectory(folder.resolve("t").toFile());
+            run("try-" + i, "INSERT OVERWRITE $t SELECT *, 4 FROM (" + ROWS + " WHERE b < 7)");
+            run(spark, "INSERT OVERWRITE $t PARTITION (day = 3)" + ROWS);
+
+            assertThat(total()).isEqualTo(107);
+        }
     }
 
     private Throwable repeatAfterAnOverwriteBy(String id) {

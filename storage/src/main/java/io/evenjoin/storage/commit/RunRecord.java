@@ -248,9 +248,12 @@ public final class RunRecord {
         return wentWithOverwrites(entry, files, other -> other.files().stream().anyMatch(entry::replaces));
     }
 
-    /** The same, even if those overwrites have put nothing in their place. */
+    /** The same, or whether such overwrites have found files and put nothing in the place of these. */
     boolean hasAnotherRunRemoved(RunEntry entry, List<String> files) throws IOException {
-        return wentWithOverwrites(entry, files, other -> true);
+        return wentWithOverwrites(
+                entry,
+                files,
+                other -> !other.witness().isEmpty() || other.files().stream().anyMatch(entry::replaces));
     }
 
     private boolean wentWithOverwrites(RunEntry entry, List<String> files, Predicate<RunEntry> counts)
