@@ -44,3 +44,12 @@ So it is in a retry within one session, where the same statements may be the rou
 **Tests.** `RetriedJobTest.aRetryWithinItsSessionDoesNotBringBackAPartitionThatAnotherRunHasRemoved` failed without the fix. The test after it shows what is left.
 
 **Cost.** A session that overwrites its table under one id, and means to fill a partition again under an id that it has used for that, must take a new id.
+
+## Sound retries that are refused
+
+An independent test of these fixes found two retries that version 0.3 finishes. Both were refused before the fixes too. Their causes were read from the code.
+
+- A job deletes its folder, writes a partition by its path, and appends through the folder. In the retry, the partition has made the folder again, so the append finds only its files gone, and asks. The table then lacks that append's rows.
+- A job truncates its table, overwrites it, and adds a partition by its path. The retry's `TRUNCATE` takes that partition's file for another writer's, since it is in another record. `RetriedJobTest` shows this one.
+
+Both need one record for a table and its partitions. No fix was tried, since it could not have been tested in time.

@@ -505,6 +505,7 @@ class RetriedJobTest {
         run(told, "SET spark.evenjoin.ambiguousRerun=complete");
         load.accept(told);
 
+        assertThat(session("").read().parquet(folder + "/t").count()).isEqualTo(100);
         assertThat(folder.resolve("t/day=2")).doesNotExist();
     }
 
@@ -560,6 +561,25 @@ class RetriedJobTest {
 
             assertThat(session("").read().parquet(folder + "/t").count()).isEqualTo(200);
         }
+    }
+
+    @Test
+    @KnownBug(value = "partition-written-by-its-path", symptom = "[AMBIGUOUS_RERUN]")
+    void aJobThatTruncatesItsTableMayWriteAPartitionByItsPath() {
+        run("", BY_DAY);
+        Runnable job = () -> {
+            SparkSession spark = session("monday");
+            run(spark, "TRUNCATE TABLE $t", "INSERT OVERWRITE $t SELECT *, 1 FROM (" + ROWS + ")");
+            spark.sql(ROWS)
+                    .write()
+                    .mode("append")
+                    .parquet(spark.conf().get("spark.sql.warehouse.dir") + "/" + table + "/day=2");
+            run(spark, "MSCK REPAIR TABLE $t");
+        };
+        job.run();
+        Validate.validState(total() == 200);
+
+        assertThat(catchThrowable(job::run)).isNull();
     }
 
     private void appendDayTwo(SparkSession spark) {
