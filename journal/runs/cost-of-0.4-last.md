@@ -59,9 +59,22 @@ Three costs show, since their ranges do not overlap. `verify` takes 47% longer f
 The ranges of the twelve other jobs overlap, so the costs of `join` and `batch` above and the gain of `saveAsTable` did not show again. SQL's write of copied chunks takes 21% longer, but its ranges are wide.
 64dcaa5f was not timed against ef0cc8f7, so these runs do not show that the fixes between them changed any cost.
 
-**The check for table formats' logs (34f4df0b) was not timed.** It runs in a batch's SQL statements and in `evenjoin sql`. The script's batches hold only a join's arguments, and its SQL jobs are writes from PySpark.
-
 The machine's cores waited for the host's for 8, 4 and 10 seconds in the runs of "before", and for 4, 20 and 11 seconds in those of "after".
 
 Every result of `join` passed `verify`. In all six runs, `join`, `verify` and SQL gave the same row counts: 1,070,978 for `small`, 1,279,620,953 for `large` and 1,000,000 for `copied`.
 The 15 appends left 16,064,670 rows, which is 15 times the small result. SQL's results were only counted, and the batches' results were not checked.
+
+## The check for table formats' logs
+
+It runs in a batch's statements and in `evenjoin sql`, which that script does not use. So d16256df and 0c7a43a0 were timed alternately, three times each, on 32 cores.
+The statement joins the input to the distinct keys of `generate nightly --scale 0.02`, and writes the count. `sql` counts the input. The times are whole commands, in seconds.
+
+| input | command | before | after | ratio of the medians |
+| --- | --- | --- | --- | --- |
+| 400,000 clicks | `batch` | 6.57, 5.04, 4.73 | 5.14, 5.19, 6.23 | 1.03 |
+| | `sql` | 3.58, 2.90, 3.06 | 3.26, 3.32, 3.59 | 1.08 |
+| 2,000 partitions of one row | `batch` | 12.92, 9.76, 10.47 | 10.53, 11.28, 10.29 | 1.01 |
+| | `sql` | 9.60, 8.60, 8.39 | 8.48, 8.85, 8.58 | 1.00 |
+
+All ranges overlap. The counts of the clicks and their join agreed in all runs. The partitions' one key was taken anew in each run by `LIMIT 1`, and their join's count was not checked: it was 0 in two runs of "before", and 2,000 otherwise.
+An object store, where each folder's look-ups cost more, was not timed.
