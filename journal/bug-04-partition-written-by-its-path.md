@@ -16,12 +16,14 @@
 **Fix.** If an earlier try's partition is gone, `RunWrite` looks at the receipts in the folders above it. Its entry then counts as one whose files were removed, and not dropped, if an overwrite there came later and has all its files.
 The retry fails with `AMBIGUOUS_RERUN` before it writes, and `complete` skips the statement. An overwrite that this try has passed, or that only wrote dropped rows again, does not count. Nor does one that the retry has truncated, since its files are gone.
 
-**A mistake of the first fix.** An independent test deleted the table, wrote it under a new id, and then reran the task that adds the partition. That was refused, although the deletion had removed the partition. An overwrite that found no file no longer counts (`soIsOneWhoseTableWasDeletedAndWrittenUnderANewId`).
+**A remedy that we undid.** An independent test deleted the table, wrote it under a new id, and then reran the task that adds the partition. That is refused, although the deletion had removed the partition.
+We tried to leave out overwrites that found no file. The next test staged the rows, truncated the table and loaded them again, and the retry then doubled them. The record cannot tell the two apart, so both ask.
+`soIsOneWhoseTableWasDeletedAndWrittenUnderANewId` is an expected failure, and `butNotOneWhoseRowsWereStagedAndLoadedAgain` failed with the remedy.
 
 **What is left.** An overwrite leaves no receipt if it has no run id, if Spark commits it, if it is the command `join`, or if its driver dies just after the commit. After those, after one without rows, and after one that has since lost a file, the partition looks as if it was deleted by hand, and is written again.
 So it is in a retry within one session, where the same statements may be the rounds of a loop. The same test found that case and the dead driver. Neither was tried, since each wider check risks refusing a sound job.
 
-**Tests.** `RetriedJobTest.aRetryDoesNotBringBackAPartitionThatWasWrittenByItsPath` failed without the fix, and the check's script now passes. The two tests after it show what is left, and the next two have the retries that must still write.
+**Tests.** `RetriedJobTest.aRetryDoesNotBringBackAPartitionThatWasWrittenByItsPath` failed without the fix, and the check's script now passes. The two tests after it show what is left, and the next has the retries that must still write.
 
 **Cost.** Such a retry needs a person, even where writing the partition again would have done no harm. A first try makes no further call.
 

@@ -32,3 +32,10 @@ This is open. Spark takes each escaped byte of a folder's name for a character, 
 ## `sql` does not check a path of CSV or JSON
 
 This is open, and no fix was tried. `StrictReads` would have to rewrite the query's plan, as it does a statement's. `SqlCommandTest.aCutRecordInAPathFailsTheQuery` shows it.
+
+## Two gaps of the last fixes
+
+An independent test of the fixes found both. They are explicit failures, and have had no fix tried and no test.
+
+- For its digest, `join` leaves out each part of a filter that it cannot evaluate yet, and evaluates the others on all partitions. A cast then meets the values that its guard excludes. 0.3 fails on such a filter too.
+- `sql` checks all folders of a path for a log, so it refuses one whose log lies in a partition that the query prunes.

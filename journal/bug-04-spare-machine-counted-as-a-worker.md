@@ -25,3 +25,5 @@ An independent review found the first version weaker than the old check in two w
 and `theLossOfASpareMachineExcusesNothing` failed with the first version.
 
 **What is left.** Spark chooses which machine stays spare, so the first kill often costs no executor. Once two of the three are killed during a statement, its load is not judged.
+A second review found two more gaps by reading. Once one of three executors is lost, the compressed bytes are averaged over two and cannot fail, as in CI's other runs; on four machines the old check averaged over three.
+And from five machines on, a killed spare that later hosts a replacement counts as lost.

@@ -26,6 +26,6 @@ All four are mended: the check now follows whether a value is a column's own.
 
 Each has an expected failure in `TimesOfOtherWritersTest`, and no fix was tried.
 
-- Equality with a time of day in another form matches nothing, and nor does a key of midnights with one of dates. Refusing all other forms would also refuse a sound filter against a placeholder, such as `at <> '0001-01-01 00:00:00'`.
+- Equality with a time of day in another form matches nothing, and nor does a key of midnights with one of dates. A date is not refused against a column of mixed forms. Refusing all other forms would also refuse a sound filter against a placeholder, such as `at <> '0001-01-01 00:00:00'`.
 - Spark's reader cuts the nanoseconds of INT96, so two keys that are 1 ns apart gave four pairs for two. Only a reader of the raw values could notice.
 - Hadoop's local file system makes the name of a checksum file as a relative path, which may have no colon.

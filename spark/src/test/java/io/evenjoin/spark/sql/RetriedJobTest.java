@@ -1,6 +1,7 @@
 package io.evenjoin.spark.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -553,14 +554,30 @@ class RetriedJobTest {
     }
 
     @Test
+    @KnownBug(value = "partition-written-by-its-path", symptom = "AMBIGUOUS_RERUN")
     void soIsOneWhoseTableWasDeletedAndWrittenUnderANewId() throws IOException {
-        for (int i = 0; i < 2; i++) {
-            FileUtils.deleteDirectory(folder.resolve("t").toFile());
-            overwriteWithDayOne(session("try-" + i));
-            appendDayTwo(session("monday"));
+        overwriteWithDayOne(session("first"));
+        appendDayTwo(session("monday"));
+        FileUtils.deleteDirectory(folder.resolve("t").toFile());
+        overwriteWithDayOne(session("second"));
 
-            assertThat(session("").read().parquet(folder + "/t").count()).isEqualTo(200);
-        }
+        assertThatCode(() -> appendDayTwo(session("monday"))).doesNotThrowAnyException();
+    }
+
+    @Test
+    void butNotOneWhoseRowsWereStagedAndLoadedAgain() throws IOException {
+        appendDayTwo(session("monday"));
+        SparkSession reload = session("tuesday");
+        reload.read().parquet(folder + "/t/day=2").write().parquet(folder + "/staged");
+        FileUtils.deleteDirectory(folder.resolve("t").toFile());
+        reload.sql("SELECT *, 1 day FROM parquet.`" + folder + "/staged`")
+                .write()
+                .mode("overwrite")
+                .partitionBy("day")
+                .parquet(folder + "/t");
+
+        assertThatThrownBy(() -> appendDayTwo(session("monday"))).hasMessageContaining("AMBIGUOUS_RERUN");
+        assertThat(session("").read().parquet(folder + "/t").count()).isEqualTo(100);
     }
 
     @Test

@@ -405,13 +405,12 @@ public final class RunWrite {
         return Optional.of(entry);
     }
 
-    /** Whether a later overwrite of its table has removed the partition that an earlier try wrote. It may have kept the rows, unless it found no file. */
+    /** Whether a later overwrite of its table has removed the partition that an earlier try wrote. It may have kept the rows. */
     private boolean wasOverwrittenFromAbove(RunEntry entry) throws IOException {
         return !attempt.hasClaimed(entry)
                 && !entry.files().isEmpty()
                 && record.receipts().ofOverwritesAbove().stream()
                         .anyMatch(above -> !above.isRefill()
-                                && !above.witness().isEmpty()
                                 && !attempt.hasClaimed(above)
                                 && entry.sources().isBefore(above.sources()));
     }
