@@ -55,3 +55,56 @@ The fifth remains in part. If every rename into a folder fails during an overwri
 - It does not see clean-up, resuming, batches, the remedies of `ambiguousRerun`, or retries of a job within one session or beside a paused try.
 - It does not see Spark 3.5, real S3, table formats on S3, security, `verify` or upgrades.
 - It is lenient in places. A write at which a fault was aimed may fail with any error, and so may any write while a majority is lost. `AMBIGUOUS_RERUN` is always accepted in a job, so needless refusals show only in the counts. A reader without the jar gets the documented exceptions.
+
+## Repeated after the next fixes
+
+**Commit checked:** cf70c212. The check found two violations, and both are the product's. One is a [known issue](../../docs/known-issues.md#rows-can-be-lost-or-wrong), by which a retry removes a later load. The other is a read that fails once.
+Neither comes from the last fixes: 64dcaa5f has both.
+
+The method and the checker were the same, and the seeds were new. Each run was set to 100 to 300 s. Spark was 4.3 unless the table says 4.1.
+
+| mode | seed | writes (succeeded) | reads | jobs (statements) | faults | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `hdfs3`: own cluster, three coordinators | 801 | 61 (50) | 95 | 4 (29) | 27 | 0 |
+| `hdfs`: own cluster, 4.1 | 809 | 43 (23) | 44 | 0 | 7 | 0 |
+| `spark`: stock standalone cluster | 804 | 31 (20) | 45 | 2 (16) | 19 | 0 |
+| `programs`: many retried jobs | 802 | 0 | 353 | 146 (883) | 27 | 0 |
+| `programs`, 4.1 | 806 | 0 | 198 | 86 (476) | 10 | 1 |
+| `programs`, 4.1 | 812 | 0 | 118 | 50 (303) | 12 | 0 |
+| `lake`: Iceberg and Delta, 4.1 | 808 | 130 (109) | 179 | 4 (27) | 39 | 0 |
+| `command`: the command line | 807 | 33 (19) | 39 | 0 | 16 | 0 |
+| `runs`: jobs whose driver fails | 803 | 0 | 81 | 28 (254) | 18 | 0 |
+| `disk`: local disk | 810 | 272 (210) | 380 | 0 | 125 | 1 |
+| `programs-s3`: jobs on S3Proxy | 811 | 0 | 33 | 14 (85) | 3 | 0 |
+| `s3`: S3Proxy | 805 | 75 (52) | 109 | 4 (32) | 30 | 0 |
+| all | | 645 (483) | 1,674 | 338 (2,105) | 333 | 2 |
+
+Another 894 loads filled the jobs' tables or came between their tries. Of the jobs' statements, 87 were refused with `AMBIGUOUS_RERUN`. No request hung. The nine load ratios that the command reported on its cluster were at most 1.51.
+To test the checker, 1,127 violations were planted in the records 801, 802, 805 and 808, and it caught all but one. That one doubled a day after an append that had failed on a full disk. The checker allows for such an append to have taken effect.
+
+### The two violations
+
+| record | what happened | verdict |
+| --- | --- | --- |
+| 806 | A run's overwrite of a Delta table failed on a bad disk, and its retry succeeded. Another writer then replaced a day. One more retry succeeded, and removed that load. | A known bug, which [the fix of the marker](../bug-04-marker-that-stayed.md) has left. The disk also kept the failed command's marker from being deleted. That turns the check off for the run's later tries, even after one that was sound. |
+| 810 | A power cut stopped the overwrite of a folder's only partition between its two renames. The first read by path with the jar failed with `INPUT_CHANGED`. The rerun succeeded, and no row was lost. | A needless failure. The reader puts the partition back, and then has other partition columns than it was planned for. That error [was chosen](../bug-new-file-in-the-root-hides-a-partition.md), but the manual names this error after a crash only for a glob. |
+
+Each was repeated by a short script on both commits. The first goes away without the fault, or if the marker is deleted by hand. The second goes away if the folder has another partition, and the next read succeeds.
+
+### What was not covered
+
+- The runs were short, on a loaded machine, and say nothing about times. The three runs on clusters had only nine faults of nodes, and then a power cut. None had an old or a full disk on a node, a coordinator that was cut off, or the loss of two coordinators.
+- Record 809 began no job, and 18 of its writes failed around a cut of two workers of three. So it says little about table formats on HDFS.
+- Batches and partial network cuts were not run. The script for a batch whose name node restarts while it waits for its checkpoint still shows that known issue.
+- The limits and the leniency of the earlier check still hold. It does not see scale, Spark 3.5, real S3, table formats on S3, security, `verify` or upgrades.
+
+### On the final code
+
+d8bb0028 then changed one condition of [a retry's check](../bug-04-partition-written-by-its-path.md), so the two modes of retried jobs ran again on it, with 4.3.
+
+| mode | seed | reads | jobs (statements) | faults | violations |
+| --- | --- | --- | --- | --- | --- |
+| `programs` | 801 | 564 | 229 (1,443) | 52 | 1 |
+| `runs` | 821 | 118 | 42 (363) | 20 | 0 |
+
+That one is the checker's. The job appended the same query twice in one session, by `insertInto` and by `saveAsTable`, and the second was skipped as [the manual says](../../docs/recovery.md#repeats-within-one-session). A short script gave the same on 0.3.
