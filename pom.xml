@@ -200,6 +200,8 @@
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.5.3</version>
           <configuration>
+            <!-- By default it shares the unit tests' folder, which they delete when they end. CI runs both at once. -->
+            <tempDir>failsafe</tempDir>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>

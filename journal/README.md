@@ -694,6 +694,7 @@ One entry for each bug:
 - [Commits through a client's folder of 0.3 could be undone unnoticed](bug-04-old-client-folder-leaves-no-witness.md)
 - [Times as pandas and Arrow store them](bug-04-times-of-other-writers.md)
 - [The rerun of a killed batch took the dead one for running](bug-04-lease-outlasts-the-wait.md)
+- [An integration test's JVM did not start, once in many runs](bug-04-forks-share-a-folder.md)
 - [The harness counted a spare machine as a worker](bug-04-spare-machine-counted-as-a-worker.md)
 - [A replaced coordinator locked running programs out of HDFS](bug-04-replaced-coordinator-refuses-tokens.md)
 - [A node whose folder was replaced could not be stopped](bug-04-node-without-its-lock.md)
