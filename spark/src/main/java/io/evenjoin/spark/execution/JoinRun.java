@@ -26,6 +26,30 @@ import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.stream.StreamPlan;
+import io.evenjoin.spark.execution.keysfirst.KeysFirst;
+import io.evenjoin.spark.execution.ledger.MapperOutput;
+import io.evenjoin.spark.execution.ledger.Resumption;
+import io.evenjoin.spark.execution.ledger.WrittenSplits;
+import io.evenjoin.spark.execution.output.DiscardSink;
+import io.evenjoin.spark.execution.output.JoinOutcome;
+import io.evenjoin.spark.execution.output.SinkFactory;
+import io.evenjoin.spark.execution.output.WorkRecord;
+import io.evenjoin.spark.execution.profile.ProfiledInputs;
+import io.evenjoin.spark.execution.profile.SizePrediction;
+import io.evenjoin.spark.execution.round.LazyOutput;
+import io.evenjoin.spark.execution.round.LazyTasks;
+import io.evenjoin.spark.execution.round.MatchShuffle;
+import io.evenjoin.spark.execution.round.RoutedTables;
+import io.evenjoin.spark.execution.round.SparkStages;
+import io.evenjoin.spark.execution.side.JoinInput;
+import io.evenjoin.spark.execution.streamed.StreamedJoin;
+import io.evenjoin.spark.execution.task.PartialAggregateOutput;
+import io.evenjoin.spark.execution.task.ProjectedOutput;
+import io.evenjoin.spark.execution.task.SinkOutput;
+import io.evenjoin.spark.execution.task.TaskOutput;
+import io.evenjoin.spark.execution.wave.WavePlanner;
+import io.evenjoin.spark.execution.wave.WaveProgress;
+import io.evenjoin.spark.execution.wave.WaveRun;
 import io.evenjoin.spark.metrics.ApplicationMetrics;
 import io.evenjoin.spark.projection.ProjectionPlan;
 import io.evenjoin.spark.projection.ProjectionPlan.Projected;
@@ -207,7 +231,7 @@ public final class JoinRun implements AutoCloseable {
                             planner(profile),
                             routed.profile(),
                             stages,
-                            () -> output.count(ofMappers));
+                            () -> count(output, ofMappers));
             List<Projected<R>> results = new ArrayList<>(stages.taskResults());
             ofMappers.winners().values().forEach(task -> results.add(task.result()));
             return resumption.withEarlierWork(checked(results, stages));
@@ -309,14 +333,22 @@ public final class JoinRun implements AutoCloseable {
             List<Projected<R>> results = new ArrayList<>();
             new WaveRun<>(accounting, resumption, ofMappers, progress)
                     .run(List.of(resumption.unfinishedKeys()), planner(profile), routed.profile(), stages, () -> {
-                        results.addAll(output.count(ofMappers));
+                        results.addAll(count(output, ofMappers));
                         join.account(ofMappers, accounting);
                     });
             results.addAll(stages.taskResults());
             join.padTable(ofTable, accounting);
-            results.addAll(output.count(ofTable));
+            results.addAll(count(output, ofTable));
             return resumption.withEarlierWork(checked(results, stages));
         }
+    }
+
+    /** Counts the winning attempts of tasks that had sinks of their own, and returns their results. */
+    private static <R> List<Projected<R>> count(ProjectedOutput<R> output, MapperOutput<Projected<R>> tasks) {
+        tasks.winners().values().forEach(task -> output.count(task.padded().worker(), task.result()));
+        return tasks.winners().values().stream()
+                .map(MapperOutput.Written::result)
+                .toList();
     }
 
     private <R extends Serializable> JoinOutcome<R> checked(List<Projected<R>> results, SparkStages<?> stages) {

@@ -10,6 +10,13 @@ import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.spark.execution.lineage.IndeterminateShuffles;
+import io.evenjoin.spark.execution.lineage.StaleShuffles;
+import io.evenjoin.spark.execution.output.BatchProducer;
+import io.evenjoin.spark.execution.output.JoinOutcome;
+import io.evenjoin.spark.execution.output.ResultShape;
+import io.evenjoin.spark.execution.output.SinkFactory;
+import io.evenjoin.spark.execution.task.SinkOutput;
 import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.RowBatcher;
@@ -34,7 +41,7 @@ import org.apache.spark.sql.types.StructType;
  *
  * <p>It runs a {@link PlainJob}, since our own stages would hide from Spark that a shuffle is
  * indeterminate. Spark does not know of every such shuffle, so the job also fails with {@code NOT_REPEATABLE} if a task is
- * older than what it has read, unless that is among the {@link RepeatedShuffles}.
+ * older than what it has read, unless that is among the {@code RepeatedShuffles}.
  *
  * @param rows is called once for each run
  * @param check runs before and after the job, and may fail it

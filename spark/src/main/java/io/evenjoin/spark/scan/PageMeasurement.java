@@ -2,7 +2,7 @@ package io.evenjoin.spark.scan;
 
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.task.TaskCost;
-import io.evenjoin.spark.execution.Measurement;
+import io.evenjoin.spark.execution.side.Measurement;
 import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.scan.ScanEligibility.Checked;
 import io.evenjoin.spark.shim.TaskKill;

@@ -3,7 +3,7 @@ package io.evenjoin.spark.sharing;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.result.RowKind;
-import io.evenjoin.spark.execution.ProjectedOutput;
+import io.evenjoin.spark.execution.task.ProjectedOutput;
 import io.evenjoin.spark.projection.ProjectionPlan.Projected;
 import io.evenjoin.spark.write.StagingSinks;
 import io.evenjoin.storage.commit.FileKind;

@@ -7,7 +7,7 @@ import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.result.RowKind;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Tuning;
-import io.evenjoin.spark.execution.SinkFactory;
+import io.evenjoin.spark.execution.output.SinkFactory;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.Serializable;

@@ -9,7 +9,7 @@ import io.evenjoin.core.report.Units;
 import io.evenjoin.core.result.RowKind;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Tuning;
-import io.evenjoin.spark.execution.JoinOutcome;
+import io.evenjoin.spark.execution.output.JoinOutcome;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.operator.PlannedJoin;

@@ -7,7 +7,7 @@ import io.evenjoin.core.report.Units;
 import io.evenjoin.core.result.Candidates;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
-import io.evenjoin.spark.execution.SinkFactory;
+import io.evenjoin.spark.execution.output.SinkFactory;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.stage.ClaimedUnits;
 import java.util.Optional;

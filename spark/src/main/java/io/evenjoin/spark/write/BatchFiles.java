@@ -1,9 +1,9 @@
 package io.evenjoin.spark.write;
 
 import io.evenjoin.core.report.JoinProgress;
-import io.evenjoin.spark.execution.BatchProducer;
-import io.evenjoin.spark.execution.JoinOutcome;
-import io.evenjoin.spark.execution.Resumption;
+import io.evenjoin.spark.execution.ledger.Resumption;
+import io.evenjoin.spark.execution.output.BatchProducer;
+import io.evenjoin.spark.execution.output.JoinOutcome;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.rerun.RddLeaves;
 import io.evenjoin.spark.rows.Expressions;

@@ -2,11 +2,11 @@ package io.evenjoin.spark.write;
 
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.size.TileSizeEstimator;
-import io.evenjoin.spark.execution.BatchProducer;
-import io.evenjoin.spark.execution.JoinOutcome;
-import io.evenjoin.spark.execution.ResultShape;
-import io.evenjoin.spark.execution.SinkFactory;
-import io.evenjoin.spark.execution.WorkRecord;
+import io.evenjoin.spark.execution.output.BatchProducer;
+import io.evenjoin.spark.execution.output.JoinOutcome;
+import io.evenjoin.spark.execution.output.ResultShape;
+import io.evenjoin.spark.execution.output.SinkFactory;
+import io.evenjoin.spark.execution.output.WorkRecord;
 import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.settings.Setting;

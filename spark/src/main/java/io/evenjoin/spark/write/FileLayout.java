@@ -2,7 +2,7 @@ package io.evenjoin.spark.write;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import io.evenjoin.spark.execution.SinkOutput;
+import io.evenjoin.spark.execution.task.SinkOutput;
 import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.MappedRdd;

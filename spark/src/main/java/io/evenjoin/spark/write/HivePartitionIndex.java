@@ -2,7 +2,7 @@ package io.evenjoin.spark.write;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.spark.execution.ResultShape;
+import io.evenjoin.spark.execution.output.ResultShape;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.RowView;
 import io.evenjoin.storage.partitioned.FolderIndex;

@@ -4,7 +4,7 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.result.ResultColumn;
-import io.evenjoin.spark.execution.ResultShape;
+import io.evenjoin.spark.execution.output.ResultShape;
 import io.evenjoin.spark.rows.ValueEncoding;
 import io.evenjoin.spark.shim.ExecutorDisk;
 import io.evenjoin.spark.shim.TaskKill;

@@ -2,9 +2,9 @@ package io.evenjoin.spark.write;
 
 import io.evenjoin.core.progress.FinishedWork;
 import io.evenjoin.core.report.JoinProgress;
-import io.evenjoin.spark.execution.BatchProducer;
-import io.evenjoin.spark.execution.JoinOutcome;
-import io.evenjoin.spark.execution.WorkRecord;
+import io.evenjoin.spark.execution.output.BatchProducer;
+import io.evenjoin.spark.execution.output.JoinOutcome;
+import io.evenjoin.spark.execution.output.WorkRecord;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.write.RegroupedFiles.OfTask;
 import io.evenjoin.storage.commit.Progress;

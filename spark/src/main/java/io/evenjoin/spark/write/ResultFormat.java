@@ -1,7 +1,7 @@
 package io.evenjoin.spark.write;
 
 import io.evenjoin.core.result.OutputSink;
-import io.evenjoin.spark.execution.ResultShape;
+import io.evenjoin.spark.execution.output.ResultShape;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.storage.commit.FileKind;

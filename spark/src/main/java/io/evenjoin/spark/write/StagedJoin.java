@@ -1,6 +1,6 @@
 package io.evenjoin.spark.write;
 
-import io.evenjoin.spark.execution.JoinOutcome;
+import io.evenjoin.spark.execution.output.JoinOutcome;
 import io.evenjoin.storage.commit.PendingCommit;
 import io.evenjoin.storage.parquet.DataFile;
 import java.util.List;

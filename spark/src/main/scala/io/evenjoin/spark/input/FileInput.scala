@@ -6,7 +6,7 @@ import io.evenjoin.core.batch.{Batch, BatchSource, Dictionary, Volume}
 import io.evenjoin.core.key.Key
 import io.evenjoin.core.spec.Tuning
 import io.evenjoin.core.task.ScanTasks
-import io.evenjoin.spark.execution.{JoinInput, Measurement}
+import io.evenjoin.spark.execution.side.{JoinInput, Measurement}
 import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.scan.ParquetScan
 import org.apache.spark.rdd.RDD

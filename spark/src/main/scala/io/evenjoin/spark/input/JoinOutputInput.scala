@@ -5,7 +5,8 @@ import scala.jdk.CollectionConverters._
 import io.evenjoin.core.batch.{Batch, BatchSource, Dictionary, Side, Volume}
 import io.evenjoin.core.key.Key
 import io.evenjoin.core.spec.Tuning
-import io.evenjoin.spark.execution.{JoinInput, LazyTasks}
+import io.evenjoin.spark.execution.round.LazyTasks
+import io.evenjoin.spark.execution.side.JoinInput
 import io.evenjoin.spark.rows.{Expressions, OutputColumns, SideLayout}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet, Expression}

@@ -1,6 +1,6 @@
 package io.evenjoin.spark.input
 
-import io.evenjoin.spark.execution.LazyTasks
+import io.evenjoin.spark.execution.round.LazyTasks
 import io.evenjoin.spark.plan.TiledJoin
 import io.evenjoin.spark.rows.Operands
 import org.apache.spark.sql.execution.SparkPlan

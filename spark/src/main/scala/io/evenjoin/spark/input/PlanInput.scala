@@ -3,7 +3,7 @@ package io.evenjoin.spark.input
 import io.evenjoin.core.batch.{Batch, BatchSource, Dictionary, Volume}
 import io.evenjoin.core.key.Key
 import io.evenjoin.core.spec.Tuning
-import io.evenjoin.spark.execution.{JoinInput, Measurement}
+import io.evenjoin.spark.execution.side.{JoinInput, Measurement}
 import io.evenjoin.spark.metrics.JoinMetrics
 import io.evenjoin.spark.nested.LeafColumns
 import io.evenjoin.spark.plan.WholeStatements

@@ -5,7 +5,7 @@ import scala.jdk.CollectionConverters._
 import io.evenjoin.core.batch.{Batch, Dictionary, Volume}
 import io.evenjoin.core.key.Key
 import io.evenjoin.core.spec.Tuning
-import io.evenjoin.spark.execution.JoinInput
+import io.evenjoin.spark.execution.side.JoinInput
 import io.evenjoin.spark.rerun.{FillCaches, JoinOperator, StaleBroadcasts}
 import io.evenjoin.spark.rows.{Expressions, RowBatcher, RowOrder}
 import io.evenjoin.spark.shim.Determinism

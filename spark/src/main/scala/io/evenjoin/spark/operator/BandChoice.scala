@@ -5,7 +5,8 @@ import io.evenjoin.core.plan.BandSelector
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.core.spec.{Band, Packing}
 import io.evenjoin.spark.band.Inequality
-import io.evenjoin.spark.execution.{ClusterSize, JoinInput, JoinRun}
+import io.evenjoin.spark.execution.{ClusterSize, JoinRun}
+import io.evenjoin.spark.execution.side.JoinInput
 import io.evenjoin.spark.input.PlanInput
 import io.evenjoin.spark.plan.OnClause
 import io.evenjoin.spark.rows.{Expressions, Operands}

@@ -5,7 +5,8 @@ import scala.jdk.CollectionConverters._
 import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.core.spec.{JoinType, Packing}
-import io.evenjoin.spark.execution.{ClusterSize, JoinInput, JoinRun}
+import io.evenjoin.spark.execution.{ClusterSize, JoinRun}
+import io.evenjoin.spark.execution.side.JoinInput
 import io.evenjoin.spark.input.PlanInput
 import io.evenjoin.spark.plan.OnClause
 import io.evenjoin.spark.rows.{NullOnError, Operands}

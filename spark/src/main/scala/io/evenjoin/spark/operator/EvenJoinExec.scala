@@ -10,7 +10,9 @@ import io.evenjoin.core.report.{JoinProgress, JoinReport}
 import io.evenjoin.core.result.{OutputBatches, ResultColumn}
 import io.evenjoin.core.spec.{JoinType, Packing}
 import io.evenjoin.spark.evidence.ShuffleSizes
-import io.evenjoin.spark.execution.{ClusterSize, JoinInput, JoinRun, LazyTasks}
+import io.evenjoin.spark.execution.{ClusterSize, JoinRun}
+import io.evenjoin.spark.execution.round.LazyTasks
+import io.evenjoin.spark.execution.side.JoinInput
 import io.evenjoin.spark.failure.RetryPolicy
 import io.evenjoin.spark.input.{LowerJoin, MapOutputsExec, PlanInput, SharedSideExec}
 import io.evenjoin.spark.metrics.JoinMetrics

@@ -1,7 +1,7 @@
 package io.evenjoin.spark.operator
 
 import io.evenjoin.core.batch.{Batch, LongColumn}
-import io.evenjoin.spark.execution.JoinInput.Coverage
+import io.evenjoin.spark.execution.side.JoinInput.Coverage
 import io.evenjoin.spark.execution.{ClusterSize, TuningSettings}
 import io.evenjoin.spark.input.PlanInput
 import io.evenjoin.spark.rows.{Expressions, JavaSerialized}

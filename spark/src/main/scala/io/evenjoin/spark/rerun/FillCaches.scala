@@ -1,6 +1,6 @@
 package io.evenjoin.spark.rerun
 
-import io.evenjoin.spark.execution.{LateDuplicates, UnwatchedCaches, WatchedCaches}
+import io.evenjoin.spark.execution.lineage.{LateDuplicates, UnwatchedCaches, WatchedCaches}
 import io.evenjoin.spark.plan.TagSharedSides
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow

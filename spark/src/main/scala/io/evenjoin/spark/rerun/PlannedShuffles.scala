@@ -1,6 +1,6 @@
 package io.evenjoin.spark.rerun
 
-import io.evenjoin.spark.execution.RepeatedShuffles
+import io.evenjoin.spark.execution.lineage.RepeatedShuffles
 import io.evenjoin.spark.plan.TagSharedSides
 import io.evenjoin.spark.scan.ScannedFiles
 import org.apache.spark.ShuffleDependency

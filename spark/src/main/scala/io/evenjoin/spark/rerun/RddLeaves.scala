@@ -1,7 +1,7 @@
 package io.evenjoin.spark.rerun
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
-import io.evenjoin.spark.execution.{LateDuplicates, Lineage, StaleShuffles, UnwatchedCaches}
+import io.evenjoin.spark.execution.lineage.{LateDuplicates, Lineage, StaleShuffles, UnwatchedCaches}
 import io.evenjoin.spark.plan.{LateJoins, UnlessOff}
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.{LazyCheckpoints, MapOutputs, MapperOrderRdd}

@@ -2,7 +2,8 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.report.JoinProgress
-import io.evenjoin.spark.execution.{BatchProducer, SparkRowsProducer}
+import io.evenjoin.spark.execution.SparkRowsProducer
+import io.evenjoin.spark.execution.output.BatchProducer
 import io.evenjoin.spark.input.SparkInput
 import io.evenjoin.spark.operator.{PlannedJoin, ProjectedJoin}
 import io.evenjoin.spark.rerun.{RecordWrittenShuffles, SparksRun}

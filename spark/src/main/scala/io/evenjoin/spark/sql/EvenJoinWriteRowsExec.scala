@@ -1,7 +1,8 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.core.report.JoinProgress
-import io.evenjoin.spark.execution.{BatchProducer, JoinOutcome, ResultShape, SinkFactory, SparkRowsProducer}
+import io.evenjoin.spark.execution.SparkRowsProducer
+import io.evenjoin.spark.execution.output.{BatchProducer, JoinOutcome, ResultShape, SinkFactory}
 import io.evenjoin.spark.input.SparkInput
 import io.evenjoin.spark.rerun.{NewPlan, SparksRun, StalePlans}
 import io.evenjoin.storage.commit.Manifest

@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.execution.WatchedCaches
+import io.evenjoin.spark.execution.lineage.WatchedCaches
 import io.evenjoin.spark.rerun.{FailedOperators, PassThroughExec}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.{InternalRow, SQLConfHelper}

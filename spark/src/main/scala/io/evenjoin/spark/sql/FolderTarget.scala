@@ -3,7 +3,7 @@ package io.evenjoin.spark.sql
 import io.evenjoin.core.error.ErrorKind.USER
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.catalog.{CatalogPartitions, PartitionSpellings}
-import io.evenjoin.spark.execution.JoinOutcome
+import io.evenjoin.spark.execution.output.JoinOutcome
 import io.evenjoin.spark.guard.{ReadWholeCommits, RestoreTables}
 import io.evenjoin.spark.plan.Fallback
 import io.evenjoin.spark.scan.{RealPaths, ScannedFiles}

@@ -3,7 +3,7 @@ package io.evenjoin.spark.sql
 import io.evenjoin.core.error.ErrorKind.USER
 import io.evenjoin.core.error.EvenJoinException
 import io.evenjoin.core.report.JoinProgress
-import io.evenjoin.spark.execution.JoinOutcome
+import io.evenjoin.spark.execution.output.JoinOutcome
 import io.evenjoin.spark.failure.JobMonitor
 import io.evenjoin.spark.shim.SinceSpark40.ClassicSession
 import io.evenjoin.spark.write.{CommittedWrite, FileProducer, WriteRequest}

@@ -13,7 +13,7 @@ import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.StageSpan;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.spark.EvenJoinExtensions;
-import io.evenjoin.spark.execution.SinkFactory;
+import io.evenjoin.spark.execution.output.SinkFactory;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.spark.settings.Setting;

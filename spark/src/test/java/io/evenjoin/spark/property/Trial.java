@@ -9,7 +9,7 @@ import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.size.Refusal;
 import io.evenjoin.core.spec.JoinType;
-import io.evenjoin.spark.execution.JoinOutcome;
+import io.evenjoin.spark.execution.output.JoinOutcome;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.spark.settings.Setting;

@@ -15,7 +15,7 @@ import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.SparkLine;
-import io.evenjoin.spark.execution.JoinInput.Coverage;
+import io.evenjoin.spark.execution.side.JoinInput.Coverage;
 import io.evenjoin.spark.input.PlanInput;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.ValueEncoding;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
-import io.evenjoin.spark.execution.JoinOutcome;
+import io.evenjoin.spark.execution.output.JoinOutcome;
 import io.evenjoin.spark.operator.PlannedJoin;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
-import io.evenjoin.spark.execution.JoinOutcome;
+import io.evenjoin.spark.execution.output.JoinOutcome;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.storage.commit.Manifest;

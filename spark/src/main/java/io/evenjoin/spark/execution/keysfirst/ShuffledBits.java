@@ -1,0 +1,122 @@
+package io.evenjoin.spark.execution.keysfirst;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.filter.KeyFilter;
+import io.evenjoin.core.filter.KeysFirstPlan;
+import io.evenjoin.core.filter.PartnerBits;
+import io.evenjoin.core.filter.PartnerBits.Answers;
+import io.evenjoin.core.filter.PartnerTest;
+import io.evenjoin.core.filter.Reach;
+import io.evenjoin.core.shuffle.Fetch.Span;
+import io.evenjoin.core.shuffle.Frame;
+import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.spark.rows.Iterators;
+import io.evenjoin.spark.shim.TaskMemory;
+import io.evenjoin.spark.shuffle.Shuffles;
+import io.evenjoin.spark.stage.MappedRdd;
+import io.evenjoin.spark.stage.StageRunner;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.shuffle.ShuffleHandle;
+import scala.Product2;
+
+/**
+ * A shuffle with a partition for each scan task, which has a bit for each entry that the task has listed. The stage
+ * "partners" writes it. Each of its tasks reads one part of the entries twice: to build that part of both sides' filters,
+ * and to look each entry up in the other side's. Its answers do not depend on the order in which frames arrive.
+ */
+final class ShuffledBits implements PartnerSource {
+    private static final long serialVersionUID = 1;
+
+    private final transient ShuffleDependency<Integer, Frame, Frame> bits;
+    private final int entriesId;
+    private final ShuffleHandle handle;
+    private final Tuning tuning;
+    private final KeysFirstPlan plan;
+    private final Both<Reach> reaches;
+    private final long[] checksums;
+
+    private ShuffledBits(StageRunner runner, Tuning tuning, KeysFirstPlan plan, KeyListing listing) {
+        this.tuning = tuning;
+        this.plan = plan;
+        ShuffleDependency<Integer, Frame, Frame> entries = listing.shuffle();
+        entriesId = entries.shuffleId();
+        reaches = listing.reaches();
+        checksums = listing.checksums();
+        RDD<Product2<Integer, Frame>> answers = new MappedRdd<>(
+                listing.parts(entries),
+                (part, context) -> KeyListing.records(answer(part.next(), plan, context), context));
+        bits = runner.shuffle(
+                "partners", answers, listing.costsOfParts(), placed -> Shuffles.of(placed, listing.tasks()));
+        handle = bits.shuffleHandle();
+    }
+
+    /** Runs both stages. */
+    static ShuffledBits of(StageRunner runner, Tuning tuning, KeysFirstPlan plan, KeyListing listing) {
+        return new ShuffledBits(runner, tuning, plan, listing);
+    }
+
+    @Override
+    public PartnerTest testFor(Side side, int scanTask, TaskContext context) {
+        List<List<Answers>> byPart = new ArrayList<>();
+        if (plan.tested().on(side)) {
+            IntStream.range(0, plan.parts()).forEach(part -> byPart.add(new ArrayList<>()));
+            TaskMemory memory = TaskMemory.reserve(context, 0);
+            long bytes = 0;
+            Queue<Frame> frames = new PriorityQueue<>(Comparator.comparing(Frame::header, Frame.Header.STABLE_ORDER));
+            KeyListing.read(handle, new Span(scanTask, 0, plan.parts()), context)
+                    .forEachRemaining(frames::add);
+            while (!frames.isEmpty()) {
+                Frame frame = frames.remove();
+                ByteBuffer content = KeyListing.contentOf(frame);
+                bytes += content.remaining();
+                byPart.get(frame.header().mapper()).add(new Answers(content.getInt(), BitSet.valueOf(content)));
+            }
+            memory.growTo(bytes);
+        }
+        return new PartnerTest(side, new PartnerBits(tuning, byPart, checksums[scanTask]), reaches);
+    }
+
+    @Override
+    public List<ShuffleDependency<Integer, Frame, Frame>> shuffles() {
+        return List.of(bits);
+    }
+
+    @Override
+    public void remove(StageRunner runner) {
+        runner.removeShuffles(List.of(entriesId, bits.shuffleId()));
+    }
+
+    private static Iterator<Frame> answer(Iterable<Frame> part, KeysFirstPlan plan, TaskContext context) {
+        Both<KeyFilter> filters = KeyListing.filtersOf(part, plan, context);
+        return Iterators.flatMap(part.iterator(), chunk -> {
+            Side side = chunk.header().side();
+            if (!plan.tested().on(side)) {
+                return Collections.emptyIterator();
+            }
+            int[] entries = KeyListing.entriesOf(chunk);
+            byte[] found = filters.on(side.other()).lookUp(entries).toByteArray();
+
+            return List.of(KeyListing.frame(
+                            side,
+                            chunk.header().mapper(),
+                            chunk.header().firstRow(),
+                            Integer.BYTES + found.length,
+                            payload -> payload.putInt(entries.length).put(found),
+                            context))
+                    .iterator();
+        });
+    }
+}
