@@ -22,7 +22,7 @@ import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.RowBatcher;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.stage.MappedRdd;
-import io.evenjoin.spark.stage.PlainJob;
+import io.evenjoin.spark.stage.PlainStage;
 import java.io.Serializable;
 import java.util.Iterator;
 import java.util.List;
@@ -90,11 +90,8 @@ public record SparkRowsProducer(StructType schema, Supplier<RDD<InternalRow>> ro
         StaleShuffles.newestUnder(tasks);
         IndeterminateShuffles under = new IndeterminateShuffles(tasks);
         // Spark gives the job up if it notices the mixture itself.
-        List<Finished<R>> winners = PlainJob.run(
-                "write",
-                PlainJob.Work.SPARKS_OPERATORS,
-                tasks,
-                (finished, failure) -> requireNoMixture(tasks, finished, under, failure));
+        List<Finished<R>> winners = PlainStage.collectComputed(
+                "write", tasks, (finished, failure) -> requireNoMixture(tasks, finished, under, failure));
         requireNoMixture(tasks, winners, under, null);
         return winners;
     }

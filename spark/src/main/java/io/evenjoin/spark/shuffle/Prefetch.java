@@ -19,7 +19,7 @@ import org.apache.spark.TaskContext;
  * another thread receives them. Otherwise only the first requests are sent, as far as Spark lets bytes be in flight.
  */
 public final class Prefetch implements AutoCloseable {
-    private final ShuffleBlockReader reader;
+    private final Shuffle.Reader reader;
     private final TaskContext task;
     private final TaskMemory memory;
     private final long earlierWaitMillis;
@@ -28,9 +28,9 @@ public final class Prefetch implements AutoCloseable {
     /** Null without the memory. */
     private final TaskThread receiver;
 
-    public Prefetch(Shuffles shuffles, Fetch fetch, long spareBytes, TaskContext task) {
+    public Prefetch(Shuffle shuffle, Fetch fetch, long spareBytes, TaskContext task) {
         this.task = task;
-        reader = shuffles.read(List.of(fetch), task);
+        reader = shuffle.read(List.of(fetch), task);
         earlierWaitMillis = fetchWaitMillis();
         memory = TaskMemory.reserve(task, fetch.bytes() <= spareBytes ? fetch.bytes() : 0);
         if (memory.getUsed() >= fetch.bytes()) {

@@ -40,10 +40,10 @@ import scala.Product2;
  * <p>A reader serves all the fetches of a task, and reads ahead. Spark's client receives in the background once a span is
  * opened, so the next unit's blocks arrive while the task joins this one, with no thread of ours.
  */
-public final class ShuffleBlockReader {
+final class ShuffleBlockReader implements Shuffle.Reader {
     private static final int MAX_OPEN_SPANS = 8;
 
-    private final Map<Integer, ShuffleHandle> shuffleByRound;
+    private final ShuffleHandle shuffle;
     private final TaskContext task;
     private final long maxBytesInFlight =
             SparkEnv.get().conf().getSizeAsMb("spark.reducer.maxSizeInFlight", "48m") << 20;
@@ -51,15 +51,15 @@ public final class ShuffleBlockReader {
     private final Queue<SpanReader> unopened = new ArrayDeque<>();
     private final Queue<SpanReader> open = new ArrayDeque<>();
 
-    ShuffleBlockReader(Map<Integer, ShuffleHandle> shuffleByRound, List<Fetch> fetches, TaskContext task) {
-        this.shuffleByRound = shuffleByRound;
+    ShuffleBlockReader(ShuffleHandle shuffle, List<Fetch> fetches, TaskContext task) {
+        this.shuffle = shuffle;
         this.task = task;
         unread = new ArrayDeque<>(fetches);
-        fetches.forEach(fetch -> fetch.spans().forEach(span -> unopened.add(new SpanReader(fetch.round(), span))));
+        fetches.forEach(fetch -> fetch.spans().forEach(span -> unopened.add(new SpanReader(span))));
     }
 
     /** One mapper's frames, and then an end marker for each partition that it has used. */
-    public static Iterator<Frame> withEndMarkers(Iterator<Frame> frames, int mapper) {
+    static Iterator<Frame> withEndMarkers(Iterator<Frame> frames, int mapper) {
         Map<Integer, int[]> countByPartition = new HashMap<>();
         Supplier<Iterator<Frame>> recorded = () -> Iterators.map(frames, frame -> {
             countByPartition.computeIfAbsent(frame.header().partition(), any -> new int[1])[0]++;
@@ -71,9 +71,7 @@ public final class ShuffleBlockReader {
         return Iterators.flatMap(List.of(recorded, markers).iterator(), Supplier::get);
     }
 
-    /**
-     * The frames of the next fetch, in no fixed order and without the end markers. Read them all before asking again.
-     */
+    @Override
     public Iterator<Frame> next() {
         Fetch fetch = unread.remove();
         Receipt receipt = new Receipt();
@@ -94,7 +92,8 @@ public final class ShuffleBlockReader {
     /**
      * Opens spans up to Spark's limit on a reader's bytes in flight. A single larger one keeps to that limit by itself.
      */
-    void openAhead() {
+    @Override
+    public void openAhead() {
         try {
             while (!unopened.isEmpty() && open.size() < MAX_OPEN_SPANS) {
                 long bytes =
@@ -114,7 +113,7 @@ public final class ShuffleBlockReader {
     }
 
     private final class SpanReader {
-        private final int round;
+
         private final Span span;
 
         /** For each mapper that has sent anything, its frames so far, less the number in its end marker. */
@@ -127,24 +126,20 @@ public final class ShuffleBlockReader {
 
         private Iterator<Product2<Integer, Frame>> records;
 
-        SpanReader(int round, Span span) {
-            this.round = round;
+        SpanReader(Span span) {
             this.span = span;
         }
 
         ShuffleRange<Frame> range() {
             if (range == null) {
-                range = new ShuffleRange<>(
-                        shuffleByRound.get(round), span.partition(), span.fromMapper(), span.toMapper());
+                range = new ShuffleRange<>(shuffle, span.partition(), span.fromMapper(), span.toMapper());
             }
             return range;
         }
 
         SpanReader start() {
             awaited = new HashSet<>(range().mappers());
-            List<Span> requests = MapStage.isShuffleRemote()
-                    ? RemoteRequests.of(span, range, shuffleByRound.get(round))
-                    : List.of(span);
+            List<Span> requests = MapStage.isShuffleRemote() ? RemoteRequests.of(span, range, shuffle) : List.of(span);
             records = range.read(requests, task);
             return this;
         }

@@ -7,46 +7,61 @@ import io.evenjoin.core.placement.StallTimer.Watched;
 import io.evenjoin.core.placement.TaskAttempt;
 import io.evenjoin.core.task.ClaimableUnits;
 import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.shim.DriverCalls;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.shim.LaunchedAttempt;
 import io.evenjoin.spark.shim.OtherJobs;
-import io.evenjoin.spark.stage.ClaimingJobs.Report;
+import java.io.Serializable;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.spark.SparkContext;
+import org.apache.spark.SimpleFutureAction;
 import org.apache.spark.rdd.RDD;
 
 /**
- * Runs one stage whose tasks claim their units. {@link StageClaims} decides everything, and this connects it to Spark.
+ * A stage whose tasks claim their units. {@link StageClaims} decides everything, and this connects it to Spark. The first
+ * job has a task for each core, and more follow for cores that come later or come back.
  *
  * <pre>
- *   driver     StageClaims --> ClaimingJobs --> Spark's scheduler --> result --> StageClaims
- *                   ^                                 |                 ^
- *                   | DriverCalls                     v                 |
- *   executor   ClaimedUnits &lt;------------------- ClaimingTask ----------+
+ *   driver     StageClaims --> jobs --> Spark's scheduler --> result --> StageClaims
+ *                   ^                           |               ^
+ *                   | DriverCalls               v               |
+ *   executor   ClaimedUnits &lt;------------- ClaimingTask --------+
  * </pre>
  */
-public final class ClaimingStage<T> {
+public final class ClaimingStage<T> extends Stage<List<ClaimingTask.Result<T>>> {
     /** How long a complete stage waits for its spare tasks to end, so that their job need not be cancelled. */
     private static final Duration LAST_WAIT = Duration.ofMillis(300);
 
     private static final AtomicInteger STAGES = new AtomicInteger();
 
     private final int number = STAGES.incrementAndGet();
-    private final String name;
     private final ClaimableUnits units;
     private final Tasks<T> tasks;
     private final StageRunner runner;
-    private final SparkContext spark;
     private final JoinPlacement placement;
     private final StageClaims claims;
+    private final RetryPolicy.ForStage retries;
+    private final StageProgress progress;
+    private final DriverCalls calls;
+    private final TaskEvents events;
     private final StallTimer stall = new StallTimer(System::nanoTime);
+    private final Set<List<Integer>> tasksOfJobs = new HashSet<>();
+    private final Map<Long, ClaimingTask.Result<T>> resultByAttempt = new HashMap<>();
+    private final List<ClaimingTask.Result<T>> winners = new ArrayList<>();
+    private int firstJobId = Integer.MAX_VALUE;
+    private int toleratedFailures;
+    private boolean awaitsSpareTasks;
 
     /**
      * @param partitions returns an RDD with a partition for each list, which depends on the shuffles that the units read
@@ -59,53 +74,140 @@ public final class ClaimingStage<T> {
             int plannedCores,
             Consumer<ClaimingTask.Result<T>> won) {}
 
-    ClaimingStage(
-            String name,
-            ClaimableUnits units,
-            Tasks<T> tasks,
-            StageRunner runner,
-            SparkContext spark,
-            JoinPlacement placement) {
-        this.name = name;
-        // A join that is planned for many more cores than it has keeps its tasks as short as they would be on those.
-        this.units =
-                tasks.plannedCores() >= 2 * coreCount(spark, tasks) ? units.inAtLeast(2 * tasks.plannedCores()) : units;
+    /** The value of each task. */
+    private record Report<T>(long attempt, ClaimingTask.Result<T> result) implements Serializable {}
+
+    ClaimingStage(StageRunner runner, String name, ClaimableUnits all, Tasks<T> tasks) {
+        super(runner.spark(), name, runner.placement().jobProperty());
         this.tasks = tasks;
         this.runner = runner;
-        this.spark = spark;
-        this.placement = placement;
+        // A join that is planned for many more cores than it has keeps its tasks as short as they would be on those.
+        units = tasks.plannedCores() >= 2 * coreCount() ? all.inAtLeast(2 * tasks.plannedCores()) : all;
+        placement = runner.placement();
         placement.update();
         claims = new StageClaims(
-                this.units, placement.pool(), cores(new OtherJobs(false, 0)), runner.hangWait(), System::nanoTime);
+                units, placement.pool(), cores(new OtherJobs(false, 0)), runner.hangWait(), System::nanoTime);
+        placement.begin(claims);
+        progress = runner.timeline().beginClaims(name, units.costs());
+        retries = runner.retries(name);
+        calls = new DriverCalls(spark, ClaimedUnits.endpointOf(number), this::answer);
+        events = new TaskEvents(spark, progress);
     }
 
-    List<ClaimingTask.Result<T>> run(Timeline timeline) {
-        placement.begin(claims);
-        StageProgress progress = timeline.beginClaims(name, units.costs());
-        try (DriverCalls unused = new DriverCalls(spark, ClaimedUnits.endpointOf(number), this::answer);
-                TaskEvents events = new TaskEvents(spark, progress);
-                ClaimingJobs<T> jobs = new ClaimingJobs<>(runner, claims, runner.retries(name))) {
-            while (!claims.isComplete()) {
-                claims.look(cores(jobs.others(spark)));
-                submit(claims.newTasks(), jobs, events);
-                long nextLook = System.nanoTime() + StallTimer.POLL.toNanos();
-                while (!claims.isComplete() && jobs.await(nextLook)) {}
-                jobs.newWinners().forEach(tasks.won());
-                if (!claims.isComplete()) {
-                    timeline.advance();
-                    if (runner.passOverStuckWorkers(
-                            name, HangWatch.Results.CLAIM, stall.motionless(progress.share()))) {
-                        jobs.cancel();
-                    }
-                    endStall(jobs);
-                }
+    @Override
+    void submitDue() {
+        claims.look(cores(OtherJobs.beside(spark, runningJobs(), firstJobId)));
+        List<Integer> numbers = claims.newTasks();
+        if (numbers.isEmpty()) {
+            return;
+        }
+        RDD<Integer> numbered =
+                tasks.partitions().apply(numbers.stream().map(List::of).toList());
+        PlacedRdd<Report<T>> reports = runner.unplaced(claiming(numbered, tasks.body(), number, runner.clock()));
+        reports.prefer(Collections.nCopies(numbers.size(), List.of()));
+        events.follow(reports, numbers.get(0));
+        int earlierFailures = toleratedFailures;
+        runner.submit(() -> submit(
+                () -> TaskResults.submitAll(
+                        reports,
+                        (partition, report) -> post(() -> finished(numbers.get(partition), report.deserialize()))),
+                job -> ended(job, numbers, earlierFailures)));
+        tasksOfJobs.add(numbers);
+        firstJobId = Math.min(firstJobId, Collections.min(runningJobs()));
+    }
+
+    /** Map tasks that run again for this stage may be declined, and then stall it as they would their own. */
+    @Override
+    Next look() {
+        takeNewWinners();
+        runner.timeline().advance();
+        if (runner.passOverStuckWorkers(name, HangWatch.Results.CLAIM, stall.motionless(progress.share()))) {
+            cancelJobs();
+        }
+        Watched watched = placement.hasRunningTasks() ? Watched.SOME_RAN : Watched.NONE;
+        if (runner.hasStalled(name, stall, watched, () -> units.count() - claims.committedUnits())
+                && stall.shouldYield()
+                && placement.hasDeclinedTasks()
+                && placement.shouldResubmit()) {
+            cancelJobs();
+            placement.dropPreferences();
+            stall.noteSubmission();
+            return Next.YIELD;
+        }
+        return Next.GO_ON;
+    }
+
+    @Override
+    boolean isComplete() {
+        return claims.isComplete();
+    }
+
+    @Override
+    boolean mayEnd() {
+        if (!awaitsSpareTasks) {
+            awaitsSpareTasks = true;
+            takeNewWinners();
+            dueAfter(LAST_WAIT);
+        }
+        return runningJobs().isEmpty() || claims.isJoining() || isDue();
+    }
+
+    @Override
+    List<ClaimingTask.Result<T>> result() {
+        runner.timeline().end(winners.size());
+        return winners;
+    }
+
+    /** It judges the failures of its jobs one by one, and lets the other jobs go on. */
+    @Override
+    boolean recovers(Exception failure) {
+        return false;
+    }
+
+    @Override
+    void cancelJobs() {
+        tasksOfJobs.forEach(numbers -> numbers.forEach(claims::ended));
+        tasksOfJobs.clear();
+        super.cancelJobs();
+    }
+
+    @Override
+    void release() {
+        try (calls) {
+            events.close();
+        }
+    }
+
+    private void takeNewWinners() {
+        for (long attempt : claims.winners().stream().skip(winners.size()).toList()) {
+            winners.add(resultByAttempt.get(attempt));
+            tasks.won().accept(resultByAttempt.get(attempt));
+        }
+    }
+
+    private void finished(int task, Report<T> report) {
+        resultByAttempt.put(report.attempt(), report.result());
+        claims.finished(task, report.attempt(), report.result().units());
+    }
+
+    /** Throws the job's failure as Spark would, unless its units may go to new tasks. */
+    private void ended(SimpleFutureAction<?> job, List<Integer> numbers, int earlierFailures) {
+        tasksOfJobs.remove(numbers);
+        if (claims.isComplete()) {
+            return;
+        }
+        numbers.forEach(claims::ended);
+        try {
+            requireSuccess(job);
+        } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
+            // One fault may end all the jobs that were running, and is judged once.
+            if (earlierFailures < toleratedFailures && JobFailures.leavesStageSound(failure)) {
+                return;
             }
-            long end = System.nanoTime() + LAST_WAIT.toNanos();
-            while (!jobs.haveEnded() && !claims.isJoining() && jobs.await(end)) {}
-            timeline.end(claims.winners().size());
-            return jobs.winners();
-        } catch (InterruptedException e) {
-            throw JobFailures.interrupted(e);
+            if (!retries.shouldResubmit(failure, claims.committedUnits())) {
+                throw failure;
+            }
+            toleratedFailures++;
         }
     }
 
@@ -118,26 +220,14 @@ public final class ClaimingStage<T> {
 
     private StageClaims.Cores cores(OtherJobs others) {
         return new StageClaims.Cores(
-                coreCount(spark, tasks),
+                coreCount(),
                 placement.executorsUp(),
                 others.wantCores() || placement.isRemakingOutput(),
                 others.coresOwed());
     }
 
-    private static int coreCount(SparkContext spark, Tasks<?> tasks) {
+    private int coreCount() {
         return Math.max(ExecutorState.cores(spark), ExecutorState.isDynamic(spark) ? tasks.plannedCores() : 0);
-    }
-
-    private void submit(List<Integer> numbers, ClaimingJobs<T> jobs, TaskEvents events) {
-        if (numbers.isEmpty()) {
-            return;
-        }
-        RDD<Integer> numbered =
-                tasks.partitions().apply(numbers.stream().map(List::of).toList());
-        PlacedRdd<Report<T>> reports = runner.unplaced(claiming(numbered, tasks.body(), number, runner.clock()));
-        reports.prefer(Collections.nCopies(numbers.size(), List.of()));
-        events.follow(reports, numbers.get(0));
-        jobs.submit(reports, numbers);
     }
 
     private static <T> RDD<Report<T>> claiming(RDD<Integer> tasks, ClaimingTask<T> body, int stage, TaskClock clock) {
@@ -148,21 +238,5 @@ public final class ClaimingStage<T> {
                 return List.of(new Report<>(context.taskAttemptId(), result)).iterator();
             }
         });
-    }
-
-    /** Map tasks that run again for this stage may be declined, and then stall it as they would their own. */
-    private void endStall(ClaimingJobs<T> jobs) throws InterruptedException {
-        Watched watched = placement.hasRunningTasks() ? Watched.SOME_RAN : Watched.NONE;
-        if (!stall.look(placement.stalls().takeActivity(), watched)) {
-            return;
-        }
-        runner.awaitQuorum();
-        placement.stalled(name, stall.stalled(), units.count() - claims.committedUnits());
-        if (stall.shouldYield() && placement.hasDeclinedTasks() && placement.shouldResubmit()) {
-            jobs.cancel();
-            placement.dropPreferences();
-            stall.noteSubmission();
-            Thread.sleep(StallTimer.POLL.toMillis());
-        }
     }
 }

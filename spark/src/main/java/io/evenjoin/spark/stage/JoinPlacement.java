@@ -3,8 +3,10 @@ package io.evenjoin.spark.stage;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.placement.CappedStage;
+import io.evenjoin.core.placement.CappedStage.Activity;
 import io.evenjoin.core.placement.Patience;
 import io.evenjoin.core.placement.StallPolicy;
+import io.evenjoin.core.placement.StallTimer;
 import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.placement.WorkerPool;
 import io.evenjoin.core.round.WorkerLoads;
@@ -16,8 +18,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.WeakHashMap;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
 
@@ -33,6 +37,7 @@ final class JoinPlacement {
     private final StallPolicy stalls;
     private final List<CappedStage> stages = new ArrayList<>();
     private final List<PlacedRdd<?>> declining = new ArrayList<>();
+    private final Map<StallTimer, Activity> unseen = new WeakHashMap<>();
     private Set<Worker> executorsUp = Set.of();
     private Set<Worker> hung = Set.of();
 
@@ -55,6 +60,14 @@ final class JoinPlacement {
 
     StallPolicy stalls() {
         return stalls;
+    }
+
+    /** Returns what has happened in all the join's stages since the last look of the stage that has this timer. */
+    Activity takeActivity(StallTimer ofStage) {
+        Activity fresh = stalls.takeActivity();
+        unseen.putIfAbsent(ofStage, Activity.NONE);
+        unseen.replaceAll((any, earlier) -> earlier.plus(fresh));
+        return unseen.put(ofStage, Activity.NONE);
     }
 
     WorkerPool pool() {

@@ -1,111 +1,119 @@
 package io.evenjoin.spark.stage;
 
-import io.evenjoin.core.placement.StallTimer;
+import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.settings.Setting;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import org.apache.spark.SimpleFutureAction;
-import org.apache.spark.SparkContext;
+import java.util.function.BiConsumer;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.internal.SQLConf;
-import scala.concurrent.Await;
-import scala.concurrent.duration.Duration;
 
-/** Runs tasks outside a join's run, as an ordinary Spark job without the load cap. */
-public final class PlainStage {
+/** A stage outside a join's run, without the load cap. Each of its partitions has one value. */
+public final class PlainStage<V> extends ListStage<TaskResults<V>> {
     static final String PROPERTY_PREFIX = "evenjoin.plain.";
 
-    private static final Duration POLL = Duration.fromNanos(StallTimer.POLL.toNanos());
+    private static final Duration FOREVER = ChronoUnit.FOREVER.getDuration();
 
-    private PlainStage() {}
+    private final HangWatch hangs;
+    private final Duration patience;
+    private final BiConsumer<List<V>, Exception> afterFailure;
+    private int lastFinished;
+    private long advancedNanos;
 
-    /** Returns the one value of each partition. Finished tasks are kept while {@link RetryPolicy} submits the others again. */
-    public static <T> List<T> collect(String name, RDD<T> tasks, SQLConf conf) {
-        return run(name, tasks, conf, Duration.Inf()).values();
+    /** What the tasks do, which decides how soon one that seems to hang is run again. */
+    private enum Work {
+        FILES,
+        SPARKS_OPERATORS
+    }
+
+    private PlainStage(
+            String name,
+            String mark,
+            Work work,
+            RDD<V> tasks,
+            SQLConf conf,
+            Duration patience,
+            BiConsumer<List<V>, Exception> afterFailure) {
+        super(
+                tasks.context(),
+                name,
+                mark,
+                Tasks.collecting(tasks, values -> values),
+                new RetryPolicy.ForStage(name, RetryPolicy.inputTimeout(tasks.context(), conf), System.nanoTime()));
+        this.patience = patience;
+        this.afterFailure = afterFailure;
+        hangs = new HangWatch(spark, conf, PatienceSettings.hangWait(conf), mark, () -> work == Work.SPARKS_OPERATORS);
+    }
+
+    /** Runs tasks that read or write files. */
+    public static <V> List<V> collect(String name, RDD<V> tasks, SQLConf conf) {
+        return run(name, Work.FILES, tasks, conf, FOREVER, (values, failure) -> {})
+                .values();
     }
 
     /**
      * Likewise, for work that the caller can do by itself. It gives the remaining tasks up once none has finished for the
      * timeout, and returns the values so far by partition.
      */
-    public static <T> Map<Integer, T> collectUnlessStalled(String name, RDD<T> tasks, SQLConf conf) {
-        return run(
-                        name,
-                        tasks,
-                        conf,
-                        Duration.fromNanos(TimeUnit.SECONDS.toNanos(Setting.TIMEOUT_SECONDS.number(conf))))
+    public static <V> Map<Integer, V> collectUnlessStalled(String name, RDD<V> tasks, SQLConf conf) {
+        return run(name, Work.FILES, tasks, conf, Setting.TIMEOUT_SECONDS.seconds(conf), (values, failure) -> {})
                 .byPartition();
     }
 
-    private static <T> TaskResults<T> run(String name, RDD<T> tasks, SQLConf conf, Duration patience) {
-        TaskResults<T> results = new TaskResults<>(tasks);
-        RetryPolicy.ForStage retries =
-                new RetryPolicy.ForStage(name, RetryPolicy.inputTimeout(tasks.context(), conf), System.nanoTime());
-        while (true) {
-            try {
-                runUnfinished(tasks.context(), conf, results, PlainJob.Work.FILES, patience);
-                return results;
-            } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
-                if (!retries.shouldResubmit(failure, results.finished())) {
-                    throw failure;
-                }
-            }
-        }
-    }
-
     /**
-     * Runs the unfinished tasks as one job, and throws its failure. An interrupt cancels it, and so does a time in which no
-     * task finishes.
+     * Runs tasks that compute a plan of Spark's.
+     *
+     * @param afterFailure gets the values so far after a failure that is not the query's own, and may throw another
      */
-    static void runUnfinished(
-            SparkContext spark, SQLConf conf, TaskResults<?> results, PlainJob.Work work, Duration patience) {
-        String property = PROPERTY_PREFIX + UUID.randomUUID();
-        HangWatch hangs = new HangWatch(
-                spark, conf, PatienceSettings.hangWait(conf), property, () -> work == PlainJob.Work.SPARKS_OPERATORS);
-        SimpleFutureAction<?> job = submit(spark, property, results);
-        try {
-            int finished = results.finished();
-            for (long sinceNanos = System.nanoTime(); !endsWithin(job, POLL); ) {
-                hangs.repeat(HangWatch.Results.SCAN, LiveWorkers.find(spark));
-                if (results.finished() > finished) {
-                    finished = results.finished();
-                    sinceNanos = System.nanoTime();
-                } else if (Duration.fromNanos(System.nanoTime() - sinceNanos).gt(patience)) {
-                    return;
-                }
-            }
-            Await.result(job, Duration.Inf());
-        } catch (InterruptedException interrupt) {
-            throw JobFailures.interrupted(interrupt);
-        } catch (TimeoutException ofSpark) {
-            throw JobFailures.of(ofSpark);
-        } finally {
-            if (!job.isCompleted()) {
-                job.cancel();
-            }
+    public static <V> List<V> collectComputed(String name, RDD<V> tasks, BiConsumer<List<V>, Exception> afterFailure) {
+        return run(name, Work.SPARKS_OPERATORS, tasks, SQLConf.get(), FOREVER, afterFailure)
+                .values();
+    }
+
+    private static <V> TaskResults<V> run(
+            String name,
+            Work work,
+            RDD<V> tasks,
+            SQLConf conf,
+            Duration patience,
+            BiConsumer<List<V>, Exception> afterFailure) {
+        String mark = PROPERTY_PREFIX + UUID.randomUUID();
+        return Scheduler.of(tasks.context())
+                .start(new PlainStage<>(name, mark, work, tasks, conf, patience, afterFailure))
+                .await();
+    }
+
+    @Override
+    void submitDue() {
+        if (runningJobs().isEmpty()) {
+            var unused = submitUnfinished();
+            advancedNanos = System.nanoTime();
         }
     }
 
-    private static SimpleFutureAction<?> submit(SparkContext spark, String property, TaskResults<?> results) {
-        spark.setLocalProperty(property, spark.isLocal() ? null : "true");
-        try {
-            return results.submitUnfinished();
-        } finally {
-            spark.setLocalProperty(property, null);
+    @Override
+    Next look() {
+        hangs.repeat(HangWatch.Results.SCAN, LiveWorkers.find(spark));
+        if (finishedTasks() > lastFinished) {
+            lastFinished = finishedTasks();
+            advancedNanos = System.nanoTime();
+        } else if (Duration.ofNanos(System.nanoTime() - advancedNanos).compareTo(patience) > 0) {
+            complete();
         }
+        return Next.GO_ON;
     }
 
-    private static boolean endsWithin(SimpleFutureAction<?> job, Duration time) throws InterruptedException {
-        try {
-            Await.ready(job, time);
-            return true;
-        } catch (TimeoutException stillRunning) {
-            return false;
+    @Override
+    boolean recovers(Exception failure) {
+        boolean recovers = super.recovers(failure);
+        if (recovers || JobFailures.of(failure).code() == ErrorCode.JOB_FAILED) {
+            afterFailure.accept(result().values(), failure);
         }
+        return recovers;
     }
 }

@@ -24,7 +24,7 @@ record WatchedStage(RunningStage stage, Optional<RunningQuery> query) {
                                 .isPresent());
     }
 
-    /** Whether {@link StageRunner} or {@link PlainStage} is waiting for it, and asks for its copies. */
+    /** Whether it is of a {@link Stage} of ours, which asks for its copies. */
     boolean hasOwnLoop() {
         return stage.properties().stringPropertyNames().stream()
                 .anyMatch(name -> name.startsWith(LiveWorkers.JOB_PROPERTY_PREFIX)

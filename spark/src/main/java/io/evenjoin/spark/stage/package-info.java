@@ -1,13 +1,12 @@
 /**
- * Runs one stage of a join as an ordinary Spark job, keeps its load even, and reports its progress. Start at
- * {@code StageRunner}.
+ * Runs stages as ordinary Spark jobs, keeps their load even, and reports their progress. Start at {@code Scheduler}, which
+ * belongs to the application, and {@code StageRunner}, which belongs to one join.
  *
- * <p>When an executor dies, Spark reruns its tasks and lost map output. {@code StageRunner} submits the stage again
- * only if Spark gives it up, or if all its tasks are being declined. Nothing but the progress line waits for Spark's
- * listener bus.
+ * <p>When an executor dies, Spark reruns its tasks and lost map output. A {@code Stage} is submitted again only if Spark
+ * gives it up, or if all its tasks are being declined. Nothing but the progress line waits for Spark's listener bus.
  *
  * <pre>
- *   StageRunner --> PlacedRdd --> Spark's scheduler --> TaskEvents --> StageProgress --> Timeline
+ *   Stage --> PlacedRdd --> Spark's scheduler --> TaskEvents --> StageProgress --> Timeline
  * </pre>
  */
 package io.evenjoin.spark.stage;

@@ -6,7 +6,7 @@ import io.evenjoin.spark.execution.task.SinkOutput;
 import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.MappedRdd;
-import io.evenjoin.spark.stage.PlainJob;
+import io.evenjoin.spark.stage.PlainStage;
 import io.evenjoin.storage.commit.StagingArea;
 import io.evenjoin.storage.commit.StagingFolder;
 import io.evenjoin.storage.parquet.DataFile;
@@ -19,6 +19,7 @@ import java.util.PriorityQueue;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
+import org.apache.spark.sql.internal.SQLConf;
 
 /**
  * How many files each folder of a result may have. The join's tasks write theirs as usual, and a last stage concatenates
@@ -44,14 +45,13 @@ public record FileLayout(int maxFiles, long targetRows, long targetBytes) {
                 .toList();
         List<List<List<DataFile>>> tasks =
                 groups.stream().filter(parts -> parts.size() > 1).map(List::of).toList();
-        List<DataFile> merged = PlainJob.run(
+        List<DataFile> merged = PlainStage.collect(
                 "merge files",
-                PlainJob.Work.FILES,
                 new MappedRdd<List<DataFile>, DataFile>(
                         new ListRdd<>(spark, List.of(), tasks),
                         (parts, task) ->
                                 List.of(merge(folder, parts.next(), task)).iterator()),
-                (finished, failure) -> {});
+                SQLConf.get());
         return Stream.concat(groups.stream().filter(parts -> parts.size() == 1).flatMap(List::stream), merged.stream())
                 .toList();
     }

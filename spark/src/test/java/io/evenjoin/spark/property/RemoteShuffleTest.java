@@ -15,10 +15,10 @@ import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.settings.Setting;
-import io.evenjoin.spark.shuffle.ShuffleBlockReader;
-import io.evenjoin.spark.shuffle.Shuffles;
+import io.evenjoin.spark.shuffle.Shuffle;
 import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.MappedRdd;
+import io.evenjoin.spark.stage.Runners;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -31,7 +31,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.FetchFailed;
-import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.RDD;
@@ -49,7 +48,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import scala.Product2;
 
 /** Joins through the {@link RemoteShuffleStandIn}. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -125,9 +123,14 @@ class RemoteShuffleTest {
                 throw ofService;
             }
         };
-        JavaRDD<Product2<Integer, Frame>> none =
-                JavaSparkContext.fromSparkContext(spark.sparkContext()).emptyRDD();
-        var records = Shuffles.of(none.rdd(), 1)
+
+        var records = Runners.shuffle(
+                        spark,
+                        JavaSparkContext.fromSparkContext(spark.sparkContext())
+                                .<Frame>emptyRDD()
+                                .rdd(),
+                        1)
+                .dependency()
                 .serializer()
                 .newInstance()
                 .deserializeStream(failing)
@@ -170,29 +173,28 @@ class RemoteShuffleTest {
     private static List<Integer> sendersOf(Span... ofTasks) {
         int mappers = 16;
         JavaSparkContext context = JavaSparkContext.fromSparkContext(spark.sparkContext());
-        var shuffle = Shuffles.of(
+        Shuffle shuffle = Runners.shuffle(
+                spark,
                 context.parallelize(IntStream.range(0, mappers).boxed().toList(), mappers)
                         .flatMap(RemoteShuffleTest::largeBlock)
                         .rdd(),
                 1);
-        Shuffles shuffles = new Shuffles(Map.of(1, shuffle.shuffleHandle()));
+
         List<List<Span>> spans = Stream.of(ofTasks).map(List::of).toList();
-        RDD<Integer> senders = new MappedRdd<>(new ListRdd<>(context.sc(), List.of(shuffle), spans), (span, task) -> {
-            Fetch fetch = new Fetch(1, List.of(span.next()), 0, Both.of(side -> RowStats.NONE));
-            return Iterators.map(
-                    shuffles.read(List.of(fetch), task).next(),
-                    frame -> frame.header().mapper());
-        });
+        RDD<Integer> senders =
+                new MappedRdd<>(new ListRdd<>(context.sc(), List.of(shuffle.dependency()), spans), (span, task) -> {
+                    Fetch fetch = new Fetch(1, List.of(span.next()), 0, Both.of(side -> RowStats.NONE));
+                    return Iterators.map(
+                            shuffle.read(fetch, task), frame -> frame.header().mapper());
+                });
         return senders.toJavaRDD().collect();
     }
 
-    private static Iterator<Product2<Integer, Frame>> largeBlock(int mapper) {
+    private static Iterator<Frame> largeBlock(int mapper) {
         byte[] payload = new byte[512 << 10];
         new Random(mapper).nextBytes(payload);
         Frame frame = Frame.of(Side.LEFT, 0, mapper, 0, 1, payload.length, SerializedRows.of(payload));
-        return Iterators.map(
-                ShuffleBlockReader.withEndMarkers(List.of(frame).iterator(), mapper),
-                each -> Shuffles.record(each, TaskContext.get()));
+        return List.of(frame).iterator();
     }
 
     private static JavaRDD<String> joinOfComputedSides() {

@@ -7,12 +7,11 @@ import io.evenjoin.core.filter.KeyFilter;
 import io.evenjoin.core.filter.KeysFirstPlan;
 import io.evenjoin.core.filter.PartnerTest;
 import io.evenjoin.core.filter.Reach;
-import io.evenjoin.core.shuffle.Frame;
+import io.evenjoin.spark.shuffle.Shuffle;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
 import java.util.List;
 import java.util.stream.Stream;
-import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
@@ -49,7 +48,7 @@ record BroadcastFilters(Broadcast<long[][][]> words, Both<Reach> reaches) implem
     }
 
     @Override
-    public void remove(StageRunner runner) {
+    public void remove() {
         if (SparkEnv.get() != null) {
             words.destroy();
         }
@@ -65,15 +64,15 @@ record BroadcastFilters(Broadcast<long[][][]> words, Both<Reach> reaches) implem
     }
 
     private static List<long[][]> onExecutors(StageRunner runner, KeysFirstPlan plan, KeyListing listing) {
-        ShuffleDependency<Integer, Frame, Frame> entries = listing.shuffle();
+        Shuffle entries = listing.shuffle();
         try {
             RDD<long[][]> parts = new MappedRdd<>(
-                    listing.parts(entries),
+                    entries.partitions(0, plan.parts()),
                     (part, context) -> List.<long[][]>of(wordsOf(KeyListing.filtersOf(part.next(), plan, context)))
                             .iterator());
-            return runner.collect("filter", parts, listing.costsOfParts());
+            return runner.collect("filter", parts, StageRunner.equalCosts(plan.parts()));
         } finally {
-            runner.removeShuffles(List.of(entries.shuffleId()));
+            entries.remove();
         }
     }
 

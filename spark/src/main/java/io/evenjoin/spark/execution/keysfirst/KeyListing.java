@@ -1,8 +1,6 @@
 package io.evenjoin.spark.execution.keysfirst;
 
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.batch.BytesColumn;
-import io.evenjoin.core.batch.SerializedRows;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.CountCheck;
 import io.evenjoin.core.filter.EntryLister;
@@ -13,38 +11,25 @@ import io.evenjoin.core.filter.KeyedRows;
 import io.evenjoin.core.filter.KeysFirstPlan;
 import io.evenjoin.core.filter.Reach;
 import io.evenjoin.core.key.Key;
-import io.evenjoin.core.shuffle.Fetch;
-import io.evenjoin.core.shuffle.Fetch.Span;
 import io.evenjoin.core.shuffle.Frame;
-import io.evenjoin.core.shuffle.RowStats;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.side.Rows;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.shim.TaskMemory;
-import io.evenjoin.spark.shuffle.ShuffleBlockReader;
-import io.evenjoin.spark.shuffle.Shuffles;
-import io.evenjoin.spark.stage.ListRdd;
+import io.evenjoin.spark.shuffle.Exchange;
+import io.evenjoin.spark.shuffle.Messages;
+import io.evenjoin.spark.shuffle.Shuffle;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
 import java.io.Serializable;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
-import org.apache.spark.shuffle.ShuffleHandle;
 import org.apache.spark.util.CollectionAccumulator;
-import scala.Product2;
 
 /** The stage "keys", which reads every key of one side or both. It sends their entries to the driver, or to a shuffle. */
 final class KeyListing {
@@ -76,45 +61,30 @@ final class KeyListing {
     }
 
     /** Runs the stage as the map side of a shuffle, which has a partition for each part. */
-    ShuffleDependency<Integer, Frame, Frame> shuffle() {
+    Shuffle shuffle() {
         Lister shipped = lister;
-        RDD<Product2<Integer, Frame>> mappers = new MappedRdd<>(scan.partitions(), (input, context) -> {
+        RDD<Frame> mappers = new MappedRdd<>(scan.partitions(), (input, context) -> {
             Rows rows = input.next();
             long[] chunksByPart = new long[shipped.plan().parts()];
-            return records(
-                    Iterators.map(shipped.list(rows, context), chunk -> {
-                        int[] entries = chunk.fingerprints();
-                        return frame(
-                                rows.side(),
-                                chunk.part(),
-                                chunksByPart[chunk.part()]++,
-                                entries.length * Integer.BYTES,
-                                payload -> payload.asIntBuffer().put(entries),
-                                context);
-                    }),
-                    context);
+            return Iterators.map(shipped.list(rows, context), chunk -> {
+                int[] entries = chunk.fingerprints();
+                return Messages.of(
+                        rows.side(),
+                        chunk.part(),
+                        chunksByPart[chunk.part()]++,
+                        entries.length * Integer.BYTES,
+                        payload -> payload.asIntBuffer().put(entries),
+                        context);
+            });
         });
-        return runner.shuffle(
-                STAGE,
-                mappers,
-                scan.costs(),
-                placed -> Shuffles.of(placed, shipped.plan().parts()));
-    }
-
-    /** Returns an RDD with a partition for each part of the shuffle. Its one element reads the part, as often as asked. */
-    RDD<Iterable<Frame>> parts(ShuffleDependency<Integer, Frame, Frame> shuffle) {
-        ShuffleHandle handle = shuffle.shuffleHandle();
-        List<List<Span>> spans = IntStream.range(0, lister.plan().parts())
-                .mapToObj(part -> List.of(new Span(part, 0, tasks())))
-                .toList();
-        return new MappedRdd<>(new ListRdd<>(scan.partitions().context(), List.of(shuffle), spans), (own, context) -> {
-            Span span = own.next();
-            return List.<Iterable<Frame>>of(() -> read(handle, span, context)).iterator();
-        });
-    }
-
-    List<TaskCost> costsOfParts() {
-        return Collections.nCopies(lister.plan().parts(), new TaskCost(1, 0, List.of()));
+        return Exchange.of(runner)
+                .write(
+                        Exchange.Kind.KEYS,
+                        STAGE,
+                        mappers,
+                        scan.costs(),
+                        shipped.plan().parts())
+                .await();
     }
 
     int tasks() {
@@ -150,39 +120,10 @@ final class KeyListing {
         return filters;
     }
 
-    /** Reads blocks whose rows nobody has counted. So every mapper must have written a frame to each. */
-    static Iterator<Frame> read(ShuffleHandle shuffle, Span span, TaskContext context) {
-        Fetch fetch = new Fetch(1, List.of(span), span.toMapper(), Both.of(side -> RowStats.NONE));
-        return new Shuffles(Map.of(fetch.round(), shuffle))
-                .read(List.of(fetch), context)
-                .next();
-    }
-
-    /** @param position how many frames come before it in its block */
-    static Frame frame(
-            Side side, int partition, long position, int bytes, Consumer<ByteBuffer> writer, TaskContext context) {
-        ByteBuffer payload = ByteBuffer.allocate(bytes + BytesColumn.SLACK_BYTES);
-        writer.accept(payload.order(ByteOrder.LITTLE_ENDIAN));
-        SerializedRows content = SerializedRows.of(payload.array());
-        return Frame.of(side, partition, context.partitionId(), position, 1, content.length(), content);
-    }
-
     static int[] entriesOf(Frame chunk) {
         int[] entries = new int[chunk.payload().length() / Integer.BYTES];
-        contentOf(chunk).asIntBuffer().get(entries);
+        Messages.contentOf(chunk).asIntBuffer().get(entries);
         return entries;
-    }
-
-    static ByteBuffer contentOf(Frame frame) {
-        SerializedRows content = frame.payload();
-        return ByteBuffer.wrap(content.bytes(), content.from(), content.length())
-                .order(ByteOrder.LITTLE_ENDIAN);
-    }
-
-    static Iterator<Product2<Integer, Frame>> records(Iterator<Frame> frames, TaskContext context) {
-        return Iterators.map(
-                ShuffleBlockReader.withEndMarkers(frames, context.partitionId()),
-                frame -> Shuffles.record(frame, context));
     }
 
     /** What every successful attempt has reported. */

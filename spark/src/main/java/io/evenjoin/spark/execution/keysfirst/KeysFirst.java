@@ -125,7 +125,7 @@ public record KeysFirst(
                         : InputScan.of(first, inputs.on(first), keys.on(first), plain));
         PartnerSource source = switch (plan.form()) {
             case FILTER -> BroadcastFilters.of(spark, runner, plan, listing);
-            case BITS -> ShuffledBits.of(runner, spec.tuning(), plan, listing);
+            case BITS -> new ShuffledBits(runner, spec.tuning(), plan, listing);
         };
         TestedScan tested = new TestedScan(spark, scanSpec, operands.layouts(), inputs, plan, source, output);
         return new Routed(

@@ -4,11 +4,9 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.filter.KeyFilter;
 import io.evenjoin.core.filter.PartnerTest;
-import io.evenjoin.core.shuffle.Frame;
-import io.evenjoin.spark.stage.StageRunner;
+import io.evenjoin.spark.shuffle.Shuffle;
 import java.io.Serializable;
 import java.util.List;
-import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
 
 /** What the stages of {@link KeysFirst} have learnt, in a form that reaches the scan tasks. */
@@ -17,7 +15,7 @@ interface PartnerSource extends Serializable {
     PartnerTest testFor(Side side, int scanTask, TaskContext context);
 
     /** The shuffles that {@link #testFor} reads, and that its stage must depend on. */
-    default List<ShuffleDependency<Integer, Frame, Frame>> shuffles() {
+    default List<Shuffle> shuffles() {
         return List.of();
     }
 
@@ -27,5 +25,5 @@ interface PartnerSource extends Serializable {
     }
 
     /** Frees the executors' memory and disks, in the background. */
-    void remove(StageRunner runner);
+    void remove();
 }

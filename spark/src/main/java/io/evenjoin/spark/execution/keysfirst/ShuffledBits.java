@@ -13,7 +13,9 @@ import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.shim.TaskMemory;
-import io.evenjoin.spark.shuffle.Shuffles;
+import io.evenjoin.spark.shuffle.Exchange;
+import io.evenjoin.spark.shuffle.Messages;
+import io.evenjoin.spark.shuffle.Shuffle;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
 import java.nio.ByteBuffer;
@@ -26,11 +28,8 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.IntStream;
-import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
-import org.apache.spark.shuffle.ShuffleHandle;
-import scala.Product2;
 
 /**
  * A shuffle with a partition for each scan task, which has a bit for each entry that the task has listed. The stage
@@ -40,32 +39,30 @@ import scala.Product2;
 final class ShuffledBits implements PartnerSource {
     private static final long serialVersionUID = 1;
 
-    private final transient ShuffleDependency<Integer, Frame, Frame> bits;
-    private final int entriesId;
-    private final ShuffleHandle handle;
+    private final transient Shuffle entries;
+    private final Shuffle bits;
     private final Tuning tuning;
     private final KeysFirstPlan plan;
     private final Both<Reach> reaches;
     private final long[] checksums;
 
-    private ShuffledBits(StageRunner runner, Tuning tuning, KeysFirstPlan plan, KeyListing listing) {
+    /** Runs both stages. */
+    ShuffledBits(StageRunner runner, Tuning tuning, KeysFirstPlan plan, KeyListing listing) {
         this.tuning = tuning;
         this.plan = plan;
-        ShuffleDependency<Integer, Frame, Frame> entries = listing.shuffle();
-        entriesId = entries.shuffleId();
+        entries = listing.shuffle();
         reaches = listing.reaches();
         checksums = listing.checksums();
-        RDD<Product2<Integer, Frame>> answers = new MappedRdd<>(
-                listing.parts(entries),
-                (part, context) -> KeyListing.records(answer(part.next(), plan, context), context));
-        bits = runner.shuffle(
-                "partners", answers, listing.costsOfParts(), placed -> Shuffles.of(placed, listing.tasks()));
-        handle = bits.shuffleHandle();
-    }
-
-    /** Runs both stages. */
-    static ShuffledBits of(StageRunner runner, Tuning tuning, KeysFirstPlan plan, KeyListing listing) {
-        return new ShuffledBits(runner, tuning, plan, listing);
+        RDD<Frame> answers = new MappedRdd<>(
+                entries.partitions(0, plan.parts()), (part, context) -> answer(part.next(), plan, context));
+        bits = Exchange.of(runner)
+                .write(
+                        Exchange.Kind.PARTNERS,
+                        "partners",
+                        answers,
+                        StageRunner.equalCosts(plan.parts()),
+                        listing.tasks())
+                .await();
     }
 
     @Override
@@ -76,11 +73,10 @@ final class ShuffledBits implements PartnerSource {
             TaskMemory memory = TaskMemory.reserve(context, 0);
             long bytes = 0;
             Queue<Frame> frames = new PriorityQueue<>(Comparator.comparing(Frame::header, Frame.Header.STABLE_ORDER));
-            KeyListing.read(handle, new Span(scanTask, 0, plan.parts()), context)
-                    .forEachRemaining(frames::add);
+            bits.read(new Span(scanTask, 0, plan.parts()), context).forEachRemaining(frames::add);
             while (!frames.isEmpty()) {
                 Frame frame = frames.remove();
-                ByteBuffer content = KeyListing.contentOf(frame);
+                ByteBuffer content = Messages.contentOf(frame);
                 bytes += content.remaining();
                 byPart.get(frame.header().mapper()).add(new Answers(content.getInt(), BitSet.valueOf(content)));
             }
@@ -90,13 +86,14 @@ final class ShuffledBits implements PartnerSource {
     }
 
     @Override
-    public List<ShuffleDependency<Integer, Frame, Frame>> shuffles() {
+    public List<Shuffle> shuffles() {
         return List.of(bits);
     }
 
     @Override
-    public void remove(StageRunner runner) {
-        runner.removeShuffles(List.of(entriesId, bits.shuffleId()));
+    public void remove() {
+        entries.remove();
+        bits.remove();
     }
 
     private static Iterator<Frame> answer(Iterable<Frame> part, KeysFirstPlan plan, TaskContext context) {
@@ -106,15 +103,15 @@ final class ShuffledBits implements PartnerSource {
             if (!plan.tested().on(side)) {
                 return Collections.emptyIterator();
             }
-            int[] entries = KeyListing.entriesOf(chunk);
-            byte[] found = filters.on(side.other()).lookUp(entries).toByteArray();
+            int[] listed = KeyListing.entriesOf(chunk);
+            byte[] found = filters.on(side.other()).lookUp(listed).toByteArray();
 
-            return List.of(KeyListing.frame(
+            return List.of(Messages.of(
                             side,
                             chunk.header().mapper(),
                             chunk.header().firstRow(),
                             Integer.BYTES + found.length,
-                            payload -> payload.putInt(entries.length).put(found),
+                            payload -> payload.putInt(listed.length).put(found),
                             context))
                     .iterator();
         });

@@ -22,9 +22,9 @@ import io.evenjoin.spark.execution.side.ScanSplit;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.shim.ExecutorState;
+import io.evenjoin.spark.shuffle.Shuffle;
 import io.evenjoin.spark.stage.DependentRdd;
 import io.evenjoin.spark.stage.MappedRdd;
-import io.evenjoin.spark.stage.StageRunner;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,7 +32,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.spark.Dependency;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.util.CollectionAccumulator;
@@ -72,10 +71,14 @@ final class TestedScan implements RoutedInput {
         keptChecksums = new long[whole.partitions().getNumPartitions()];
         int leftTasks = whole.leftTasks();
         output.identify(keptChecksums.length, splitIds(inputs, spec));
-        tested = new DependentRdd<>(InputScan.union(spark, sides), source.shuffles(), (task, rows, context) -> {
-            Side side = task < leftTasks ? Side.LEFT : Side.RIGHT;
-            return new TestedRows(spec, plan, side, layouts.on(side), rows, source.testFor(side, task, context));
-        });
+        tested = new DependentRdd<>(
+                InputScan.union(spark, sides),
+                source.shuffles().stream().map(Shuffle::dependency).toList(),
+                (task, rows, context) -> {
+                    Side side = task < leftTasks ? Side.LEFT : Side.RIGHT;
+                    return new TestedRows(
+                            spec, plan, side, layouts.on(side), rows, source.testFor(side, task, context));
+                });
     }
 
     @Override
@@ -124,13 +127,13 @@ final class TestedScan implements RoutedInput {
     }
 
     @Override
-    public List<? extends Dependency<?>> shuffles() {
+    public List<Shuffle> shuffles() {
         return source.shuffles();
     }
 
     @Override
-    public void remove(StageRunner runner) {
-        source.remove(runner);
+    public void remove() {
+        source.remove();
     }
 
     /** Returns what each task of {@link #kept} has left out, once they have all run. */

@@ -1,23 +1,21 @@
 package io.evenjoin.spark.execution.profile;
 
 import io.evenjoin.core.profile.ExactKeyCounts;
+import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.rows.Iterators;
-import io.evenjoin.spark.rows.JavaSerialized;
+import io.evenjoin.spark.shuffle.Exchange;
+import io.evenjoin.spark.shuffle.Messages;
+import io.evenjoin.spark.shuffle.Shuffle;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
 import java.io.Serializable;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.apache.spark.HashPartitioner;
-import org.apache.spark.ShuffleDependency;
-import org.apache.spark.api.java.JavaPairRDD;
+import java.util.stream.Stream;
 import org.apache.spark.rdd.RDD;
-import scala.Tuple2;
-import scala.reflect.ClassTag;
 
 /** Merges the results of scan tasks on the executors, where those of thousands would be too much for the driver. */
 final class MergeShuffle {
@@ -50,28 +48,28 @@ final class MergeShuffle {
             List<TaskCost> costs,
             int merges,
             Merge<T, R> merge) {
-        // As bytes, because a site's serializer may be Kryo, which cannot write a Java record.
-        RDD<Tuple2<Integer, byte[]>> records = new MappedRdd<>(
-                byTask,
-                (lists, task) -> Iterators.flatMap(
-                        lists,
-                        parts -> IntStream.range(0, parts.size())
-                                .mapToObj(part -> new Tuple2<>(
-                                        parts.size() == 1 ? task.partitionId() : part,
-                                        new JavaSerialized<>(parts.get(part)).bytes()))
-                                .iterator()));
-        AtomicReference<RDD<Tuple2<Integer, byte[]>>> shuffled = new AtomicReference<>();
-        runner.shuffle(stage, records, costs, placed -> {
-            shuffled.set(JavaPairRDD.fromRDD(placed, ClassTag.apply(Integer.class), ClassTag.apply(byte[].class))
-                    .partitionBy(new HashPartitioner(merges))
-                    .rdd());
-            return (ShuffleDependency<?, ?, ?>) shuffled.get().dependencies().head();
+        RDD<Frame> frames = new MappedRdd<>(byTask, (lists, task) -> {
+            List<T> parts = lists.next();
+            // Every mapper must write to every partition, so a merge that it has no part for gets a null.
+            IntFunction<T> partFor = index ->
+                    parts.size() > 1 ? parts.get(index) : index == task.partitionId() % merges ? parts.get(0) : null;
+            return IntStream.range(0, merges)
+                    .mapToObj(index -> Messages.ofValue(index, partFor.apply(index), task))
+                    .iterator();
         });
-        RDD<R> merged = new MappedRdd<>(
-                shuffled.get(),
-                (parts, task) -> List.of(
-                                merge.of(Iterators.map(parts, part -> (T) JavaSerialized.deserialize(part._2()))))
-                        .iterator());
-        return runner.collect(stage, merged, Collections.nCopies(merges, new TaskCost(1, 0, List.of())));
+        Shuffle shuffle = Exchange.of(runner)
+                .write(Exchange.Kind.MERGE, stage, frames, costs, merges)
+                .await();
+        RDD<R> merged = new MappedRdd<>(shuffle.partitions(0, merges), (own, task) -> {
+            Iterator<T> parts = Iterators.flatMap(
+                    own.next().iterator(),
+                    frame -> Stream.ofNullable((T) Messages.valueOf(frame)).iterator());
+            return List.of(merge.of(parts)).iterator();
+        });
+        try {
+            return runner.collect(stage, merged, StageRunner.equalCosts(merges));
+        } finally {
+            shuffle.remove();
+        }
     }
 }

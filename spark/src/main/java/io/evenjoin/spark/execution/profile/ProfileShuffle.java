@@ -2,8 +2,6 @@ package io.evenjoin.spark.execution.profile;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.batch.BytesColumn;
-import io.evenjoin.core.batch.SerializedRows;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -11,13 +9,9 @@ import io.evenjoin.core.key.Key;
 import io.evenjoin.core.profile.KeySample;
 import io.evenjoin.core.profile.KeySampler;
 import io.evenjoin.core.profile.Profile;
-import io.evenjoin.core.shuffle.Fetch;
-import io.evenjoin.core.shuffle.Fetch.Span;
 import io.evenjoin.core.shuffle.Frame;
-import io.evenjoin.core.shuffle.RowStats;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Tuning;
-import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.lineage.IndeterminateShuffles;
 import io.evenjoin.spark.execution.lineage.StaleShuffles;
 import io.evenjoin.spark.execution.side.InputScan;
@@ -27,30 +21,24 @@ import io.evenjoin.spark.execution.side.Rows;
 import io.evenjoin.spark.execution.side.SideCopy;
 import io.evenjoin.spark.execution.side.SideCopy.Written;
 import io.evenjoin.spark.rows.Iterators;
-import io.evenjoin.spark.rows.JavaSerialized;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.shim.ExecutorState;
-import io.evenjoin.spark.shuffle.ShuffleBlockReader;
-import io.evenjoin.spark.shuffle.Shuffles;
-import io.evenjoin.spark.stage.ListRdd;
+import io.evenjoin.spark.shuffle.Exchange;
+import io.evenjoin.spark.shuffle.Messages;
+import io.evenjoin.spark.shuffle.Shuffle;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
 import java.io.Serializable;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
-import org.apache.spark.shuffle.ShuffleHandle;
-import scala.Product2;
 
 /**
  * Profiles the inputs in a map stage, for the two cases in which a quick look at the files' keys will not do.
@@ -76,14 +64,14 @@ final class ProfileShuffle {
     private static final int SAMPLES_PER_MERGE = 16;
 
     private final SparkContext spark;
-    private final StageRunner runner;
+
     private final Both<JoinInput> inputs;
     private final Both<SideLayout> layouts;
     private final Tuning tuning;
     private final InputScan scan;
     private final int mappers;
     private final int merges;
-    private final ShuffleDependency<Integer, Frame, Frame> shuffle;
+    private final Shuffle shuffle;
     private final List<Merged> merged;
 
     /** What a map task tells a merge. */
@@ -96,7 +84,7 @@ final class ProfileShuffle {
     ProfileShuffle(
             SparkContext spark, StageRunner runner, JoinSpec spec, Both<SideLayout> all, Both<JoinInput> inputs) {
         this.spark = spark;
-        this.runner = runner;
+
         this.inputs = inputs;
         tuning = spec.tuning();
         Both<Boolean> copied = inputs.map(JoinInput::isComputed);
@@ -110,14 +98,15 @@ final class ProfileShuffle {
                 .toList();
         Sampling sampling = new Sampling(spec, layouts, copied, knownRows, merges);
         IndeterminateShuffles under = new IndeterminateShuffles(scan.partitions());
-        shuffle = runner.shuffle(
-                "profile",
-                new MappedRdd<>(scan.partitions(), sampling).setName("profile"),
-                scan.costs(),
-                this::withoutStaleInput);
-        merged = runner.collect(
-                "profile", merging().setName("profile"), Collections.nCopies(merges, new TaskCost(1, 0, List.of())));
-        if (StaleShuffles.discard(shuffle) || under.haveLostOutput()) {
+        RDD<Frame> mapTasks = new MappedRdd<>(scan.partitions(), sampling).setName("profile");
+        // This discards the stale shuffles that a loss has left during Spark's own stages, or during an earlier
+        // attempt.
+        StaleShuffles.newestUnder(mapTasks);
+        shuffle = Exchange.of(runner)
+                .write(Exchange.Kind.PROFILE, "profile", mapTasks, scan.costs(), SideCopy.partitions(mappers) + merges)
+                .await();
+        merged = runner.collect("profile", merging().setName("profile"), StageRunner.equalCosts(merges));
+        if (StaleShuffles.discard(shuffle.dependency()) || under.haveLostOutput()) {
             remove();
             throw new EvenJoinException(
                     ErrorCode.NOT_REPEATABLE,
@@ -145,7 +134,7 @@ final class ProfileShuffle {
     }
 
     void remove() {
-        runner.removeShuffles(List.of(shuffle.shuffleId()));
+        shuffle.remove();
     }
 
     private SideCopy copyOf(Side side) {
@@ -158,31 +147,15 @@ final class ProfileShuffle {
                 tuning);
     }
 
-    /** Stale shuffles are left by a loss during Spark's own stages, or during an earlier attempt. */
-    private ShuffleDependency<Integer, Frame, Frame> withoutStaleInput(RDD<Product2<Integer, Frame>> mapTasks) {
-        ShuffleDependency<Integer, Frame, Frame> made = Shuffles.of(mapTasks, SideCopy.partitions(mappers) + merges);
-        StaleShuffles.discard(made);
-        return made;
-    }
-
     private RDD<Merged> merging() {
-        ShuffleHandle handle = shuffle.shuffleHandle();
+
         int mostKeys = FileProfile.mostKeys(spark) / merges;
         int first = SideCopy.partitions(mappers);
-        List<List<Span>> spans = IntStream.range(first, first + merges)
-                .mapToObj(partition -> List.of(new Span(partition, 0, mappers)))
-                .toList();
-        return new MappedRdd<>(new ListRdd<>(spark, List.of(shuffle), spans), (span, context) -> {
-            Span part = span.next();
+        return new MappedRdd<>(shuffle.partitions(first, first + merges), (part, context) -> {
             List<Sampled> tasks = new ArrayList<>();
-            Fetch fetch = new Fetch(1, List.of(part), part.toMapper(), Both.of(side -> RowStats.NONE));
-            new Shuffles(Map.of(fetch.round(), handle))
-                    .read(List.of(fetch), context)
-                    .next()
-                    .forEachRemaining(frame -> tasks.add(
-                            (Sampled) JavaSerialized.deserialize(frame.payload().bytes())));
+            part.next().forEach(frame -> tasks.add((Sampled) Messages.valueOf(frame)));
             tasks.sort(Comparator.comparingInt(task -> task.keys().task()));
-            List<Sampled> listed = part.partition() == first ? tasks : List.of();
+            List<Sampled> listed = context.partitionId() == 0 ? tasks : List.of();
             return List.of(new Merged(
                             KeySample.count(tasks.stream().map(Sampled::keys).toList(), mostKeys),
                             listed.stream().map(task -> task.keys().rows()).toList(),
@@ -194,9 +167,9 @@ final class ProfileShuffle {
     /** The map task. */
     private record Sampling(
             JoinSpec spec, Both<SideLayout> layouts, Both<Boolean> copied, List<Long> knownRows, int merges)
-            implements MappedRdd.Body<Rows, Product2<Integer, Frame>> {
+            implements MappedRdd.Body<Rows, Frame> {
         @Override
-        public Iterator<Product2<Integer, Frame>> run(Iterator<Rows> input, TaskContext context) {
+        public Iterator<Frame> run(Iterator<Rows> input, TaskContext context) {
             Rows rows = input.next();
             Side side = rows.side();
             int task = context.partitionId();
@@ -221,24 +194,13 @@ final class ProfileShuffle {
                 List<KeySample> parts =
                         (knownRows.get(task) > 0 ? sample.scaledTo(knownRows.get(task)) : sample).split(merges);
                 return IntStream.range(0, merges)
-                        .mapToObj(part -> frame(
-                                side,
+                        .mapToObj(part -> Messages.ofValue(
                                 SideCopy.partitions(knownRows.size()) + part,
-                                task,
-                                withSlack(new JavaSerialized<>(new Sampled(parts.get(part), written)).bytes())))
+                                new Sampled(parts.get(part), written),
+                                context))
                         .iterator();
             };
-            Iterator<Frame> frames = Iterators.flatMap(List.of(copy, samples).iterator(), Supplier::get);
-            return Iterators.map(
-                    ShuffleBlockReader.withEndMarkers(frames, task), frame -> Shuffles.record(frame, context));
-        }
-
-        private static Frame frame(Side side, int partition, int task, byte[] payload) {
-            return Frame.of(side, partition, task, 0, 1, payload.length, SerializedRows.of(payload));
-        }
-
-        private static byte[] withSlack(byte[] bytes) {
-            return Arrays.copyOf(bytes, bytes.length + BytesColumn.SLACK_BYTES);
+            return Iterators.flatMap(List.of(copy, samples).iterator(), Supplier::get);
         }
     }
 }

@@ -14,7 +14,6 @@ import io.evenjoin.core.size.SampleRequest;
 import io.evenjoin.core.size.SampleStages;
 import io.evenjoin.core.size.SizeForecast;
 import io.evenjoin.core.size.TileSizeEstimator;
-import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
@@ -22,7 +21,6 @@ import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -76,6 +74,6 @@ public record SizePrediction(SparkContext spark, StageRunner runner, Operands op
                             }))
                             .iterator();
                 });
-        return runner.collect(stage, tasks, Collections.nCopies(trials.size(), new TaskCost(1, 0, List.of())));
+        return runner.collect(stage, tasks, StageRunner.equalCosts(trials.size()));
     }
 }

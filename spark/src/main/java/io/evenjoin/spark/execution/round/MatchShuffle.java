@@ -7,7 +7,6 @@ import io.evenjoin.core.round.Stages.KeptMatches;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Fetch.Span;
 import io.evenjoin.core.shuffle.RowStats;
-import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.core.task.WorkUnit.Padding;
 import io.evenjoin.spark.execution.output.SinkFactory;
 import io.evenjoin.spark.execution.task.MatchMapper;
@@ -17,7 +16,6 @@ import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
 import io.evenjoin.spark.stage.TaskResults;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
@@ -58,11 +56,11 @@ public record MatchShuffle(StageRunner runner, RoutedTables tables) {
             return List.of();
         }
         String stage = "gather " + tables.rounds();
-        int shuffle = tables.shuffleMatches(
+        tables.shuffleMatches(
                 stage,
                 new MappedRdd<>(
                         tables.tasks(kept.stream().map(List::of).toList()), new MatchMapper(tables.work(), sinks)),
-                equalCosts(kept.size()),
+                StageRunner.equalCosts(kept.size()),
                 paddings.size());
         List<IntSummaryStatistics> senders = Stream.generate(IntSummaryStatistics::new)
                 .limit(paddings.size())
@@ -73,7 +71,7 @@ public record MatchShuffle(StageRunner runner, RoutedTables tables) {
             }
         }
         List<Padding> units = IntStream.range(0, paddings.size())
-                .mapToObj(index -> withMatchesOf(senders.get(index), shuffle, index, paddings.get(index)))
+                .mapToObj(index -> withMatchesOf(senders.get(index), tables.rounds(), index, paddings.get(index)))
                 .toList();
         List<Long> matchedRows = count(stage, units);
         return IntStream.range(0, units.size())
@@ -82,12 +80,12 @@ public record MatchShuffle(StageRunner runner, RoutedTables tables) {
     }
 
     /** Each sender has written one frame for the unit, which counts as one row. */
-    private static Padding withMatchesOf(IntSummaryStatistics senders, int shuffle, int partition, Padding unit) {
+    private static Padding withMatchesOf(IntSummaryStatistics senders, int round, int partition, Padding unit) {
         if (senders.getCount() == 0) {
             return unit;
         }
         Fetch matches = new Fetch(
-                shuffle,
+                round,
                 List.of(new Span(partition, senders.getMin(), senders.getMax() + 1)),
                 (int) senders.getCount(),
                 new Both<>(new RowStats(senders.getCount(), 0, 0), RowStats.NONE));
@@ -107,12 +105,8 @@ public record MatchShuffle(StageRunner runner, RoutedTables tables) {
                     work.spec(), work.withAllMatches(unit, context).matched())));
             return List.of(rows).iterator();
         });
-        return runner.collect(stage, counts, equalCosts(tasks.size())).stream()
+        return runner.collect(stage, counts, StageRunner.equalCosts(tasks.size())).stream()
                 .flatMap(List::stream)
                 .toList();
-    }
-
-    private static List<TaskCost> equalCosts(int tasks) {
-        return Collections.nCopies(tasks, new TaskCost(1, 0, List.of()));
     }
 }

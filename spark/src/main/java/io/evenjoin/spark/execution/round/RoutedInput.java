@@ -4,9 +4,8 @@ import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.side.Rows;
-import io.evenjoin.spark.stage.StageRunner;
+import io.evenjoin.spark.shuffle.Shuffle;
 import java.util.List;
-import org.apache.spark.Dependency;
 import org.apache.spark.rdd.RDD;
 
 /** A scan that routes only some of its rows. */
@@ -19,7 +18,7 @@ public interface RoutedInput {
 
     List<UnroutedRows> unrouted();
 
-    List<? extends Dependency<?>> shuffles();
+    List<Shuffle> shuffles();
 
-    void remove(StageRunner runner);
+    void remove();
 }

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
+import org.apache.spark.metrics.source.Source;
 import org.apache.spark.rdd.RDD;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -149,11 +150,12 @@ public final class SparkStages<R extends Serializable> implements Stages {
             return new ClaimingTask.Result<>(
                     ended.units(), ended.value().map(outcome -> store.keepAbove(maxBytes, outcome)));
         };
-        var winners = runner.collectByClaims(
-                stage,
-                units,
-                new ClaimingStage.Tasks<>(
-                        tables::tasks, task, tables.spec().tuning().cores(), won));
+        var winners = runner.startClaims(
+                        stage,
+                        units,
+                        new ClaimingStage.Tasks<>(
+                                tables::tasks, task, tables.spec().tuning().cores(), won))
+                .await();
         winners.forEach(winner -> count(winner.value(), setup.taskOutput(), taskResults::add));
         return winners.stream().map(this::claimed).toList();
     }
@@ -171,11 +173,12 @@ public final class SparkStages<R extends Serializable> implements Stages {
         boolean repacks = advanced
                 && output.mayRepack()
                 && tasks.stream().anyMatch(task -> task.units().size() > 1);
-        List<Optional<Attempt<T>>> winners = runner.collectEvenly(
-                stage,
-                keepingMatches(attempts, tasks),
-                tasks.stream().map(Task::cost).toList(),
-                repacks);
+        List<Optional<Attempt<T>>> winners = runner.startEvenly(
+                        stage,
+                        keepingMatches(attempts, tasks),
+                        tasks.stream().map(Task::cost).toList(),
+                        repacks)
+                .await();
         winners.stream().flatMap(Optional::stream).forEach(winner -> count(winner, output, results));
         advanced = winners.stream().anyMatch(Optional::isPresent);
         return winners.stream()

@@ -16,10 +16,11 @@ import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.RowStats;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.task.ScanTasks;
+import io.evenjoin.spark.execution.side.JoinInput.Coverage;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.shim.MapStage;
-import io.evenjoin.spark.shuffle.Shuffles;
+import io.evenjoin.spark.shuffle.Shuffle;
 import io.evenjoin.spark.shuffle.WrittenOrder;
 import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.MappedRdd;
@@ -31,10 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
-import org.apache.spark.shuffle.ShuffleHandle;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 
 /**
@@ -56,7 +55,7 @@ public final class SideCopy implements JoinInput {
     /** A run is this many times the smallest task. */
     private static final int RUN_IN_TASKS = 4;
 
-    private final ShuffleDependency<Integer, Frame, Frame> shuffle;
+    private final Shuffle shuffle;
     private final Side side;
     private final List<Attribute> stored;
     private final long storedBytes;
@@ -111,12 +110,7 @@ public final class SideCopy implements JoinInput {
     }
 
     public SideCopy(
-            ShuffleDependency<Integer, Frame, Frame> shuffle,
-            Side side,
-            List<Attribute> stored,
-            long storedBytes,
-            List<Written> tasks,
-            Tuning tuning) {
+            Shuffle shuffle, Side side, List<Attribute> stored, long storedBytes, List<Written> tasks, Tuning tuning) {
         this.shuffle = shuffle;
         this.side = side;
         this.stored = stored;
@@ -142,20 +136,21 @@ public final class SideCopy implements JoinInput {
     public RDD<Batch> scan(
             List<Attribute> columns, Map<Integer, Dictionary> dictionaries, Tuning tuning, Coverage coverage) {
         RDD<Fetch> blocks = new ListRdd<>(
-                shuffle.rdd().context(),
-                List.of(shuffle),
+                shuffle.dependency().rdd().context(),
+                List.of(shuffle.dependency()),
                 pieces.stream().map(Piece::blocks).toList(),
                 partition -> pieces.get(partition).isWhole()
-                        ? MapStage.hosts(shuffle, pieces.get(partition).mapper())
+                        ? MapStage.hosts(
+                                shuffle.dependency(), pieces.get(partition).mapper())
                         : List.of());
-        ShuffleHandle handle = shuffle.shuffleHandle();
+        Shuffle shipped = shuffle;
         Side own = side;
         int[] wanted = columns.stream()
                 .mapToInt(column -> SideLayout.indexOf(column, stored))
                 .toArray();
         return new MappedRdd<>(blocks, (ofTask, context) -> {
             BatchDeserializer deserializer = new BatchDeserializer(Map.of());
-            return Iterators.map(Iterators.flatMap(ofTask, block -> read(handle, own, block, context)), frame -> {
+            return Iterators.map(Iterators.flatMap(ofTask, block -> read(shipped, own, block, context)), frame -> {
                 Batch batch = deserializer.deserialize(frame.payload());
                 return new Batch(
                         batch.rows(),
@@ -208,11 +203,9 @@ public final class SideCopy implements JoinInput {
     }
 
     /** Reads one block, in the order in which it was written. At its end it throws if a rerun has written other rows. */
-    private static Iterator<Frame> read(ShuffleHandle shuffle, Side side, Fetch block, TaskContext context) {
+    private static Iterator<Frame> read(Shuffle shuffle, Side side, Fetch block, TaskContext context) {
         RowStats[] received = {RowStats.NONE};
-        Iterator<Frame> frames = new Shuffles(Map.of(block.round(), shuffle))
-                .read(List.of(block), context)
-                .next();
+        Iterator<Frame> frames = shuffle.read(block, context);
         return Iterators.thenRun(
                 Iterators.map(WrittenOrder.of(frames, context), frame -> {
                     received[0] = received[0].plus(frame.header().stats());

@@ -31,9 +31,9 @@ import io.evenjoin.spark.execution.side.SideCopy;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.stage.MappedRdd;
+import io.evenjoin.spark.stage.Scheduler;
 import io.evenjoin.spark.stage.StageRunner;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -162,7 +162,7 @@ public final class StreamedJoin implements AutoCloseable {
     public boolean build() {
         long estimate =
                 LoadedSplit.estimateHeldBytes(TaskCost.sum(builtSide.costs()).volume());
-        OptionalLong room = TableBudget.OF_THIS_DRIVER.reserveWithMargin(this, estimate, plan().maxTableBytes());
+        OptionalLong room = Scheduler.of(spark).tables().reserveWithMargin(this, estimate, plan().maxTableBytes());
         if (room.isEmpty()) {
             return giveUp("may not fit beside those of other joins");
         }
@@ -205,7 +205,7 @@ public final class StreamedJoin implements AutoCloseable {
                 all.knownSizes(),
                 all.filtered());
         List<TaskCost> ofMappers = new ArrayList<>(costs);
-        ofMappers.addAll(Collections.nCopies(tableMappers(), new TaskCost(1, 0, List.of())));
+        ofMappers.addAll(StageRunner.equalCosts(tableMappers()));
         return new KeysFirst.Routed(
                 new RoutedTables(spark, runner, spec, operands, toRoute, ofMappers, null), choice.routed());
     }
@@ -236,8 +236,8 @@ public final class StreamedJoin implements AutoCloseable {
         if (!bySplit.isEmpty()) {
             List<TaskCost> ofTasks =
                     bySplit.stream().map(UnpairedTableRows::cost).toList();
-            runner.collectEvenly(
-                    "pad table", scan.padding(spark, bySplit, output), ofTasks, /* skipsAfterLoss= */ false);
+            runner.startEvenly("pad table", scan.padding(spark, bySplit, output), ofTasks, /* skipsAfterLoss= */ false)
+                    .await();
         }
         accounting.paddedTable(bySplit, output.written());
     }
@@ -245,12 +245,12 @@ public final class StreamedJoin implements AutoCloseable {
     /** Frees the executors' memory, in the background. */
     @Override
     public void close() {
-        TableBudget.OF_THIS_DRIVER.release(this);
+        Scheduler.of(spark).tables().release(this);
         tables.charges().removeAll();
     }
 
     private boolean reserve(long tableBytes) {
-        return TableBudget.OF_THIS_DRIVER.reserve(this, tableBytes, plan().maxTableBytes());
+        return Scheduler.of(spark).tables().reserve(this, tableBytes, plan().maxTableBytes());
     }
 
     /** How many mappers share the table's routed rows. */

@@ -1,8 +1,5 @@
 package io.evenjoin.spark.execution.task;
 
-import io.evenjoin.core.batch.BytesColumn;
-import io.evenjoin.core.batch.SerializedRows;
-import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.join.BlockMatches;
@@ -16,11 +13,9 @@ import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.spark.execution.output.SinkFactory;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.shim.TaskKill;
-import io.evenjoin.spark.shuffle.ShuffleBlockReader;
-import io.evenjoin.spark.shuffle.Shuffles;
+import io.evenjoin.spark.shuffle.Messages;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -28,7 +23,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.apache.spark.TaskContext;
 import org.roaringbitmap.RoaringBitmap;
-import scala.Product2;
 
 /**
  * The map task of a {@code MatchShuffle}. It writes one frame for each unit that pads some of a tile's rows.
@@ -36,10 +30,9 @@ import scala.Product2;
  * @param sinks take the output of a tile that runs again, and are never finished. Those of a shared join must be real,
  *     because they find the matches of the narrower joins.
  */
-public record MatchMapper(TaskWork work, SinkFactory<?> sinks)
-        implements MappedRdd.Body<KeptMatches, Product2<Integer, Frame>> {
+public record MatchMapper(TaskWork work, SinkFactory<?> sinks) implements MappedRdd.Body<KeptMatches, Frame> {
     @Override
-    public Iterator<Product2<Integer, Frame>> run(Iterator<KeptMatches> input, TaskContext context) {
+    public Iterator<Frame> run(Iterator<KeptMatches> input, TaskContext context) {
         KeptMatches tile = input.next();
         Map<ShuffleBlock.Id, RoaringBitmap> matches = work.matchStore()
                 .find(tile.checksum())
@@ -52,14 +45,9 @@ public record MatchMapper(TaskWork work, SinkFactory<?> sinks)
                 part.put(block, matches.get(block));
             }
         });
-        int mapper = context.partitionId();
-        Iterator<Frame> frames = Iterators.map(byPadding.entrySet().iterator(), part -> {
-            byte[] bytes = BlockMatches.serialize(part.getValue());
-            SerializedRows payload = SerializedRows.of(Arrays.copyOf(bytes, bytes.length + BytesColumn.SLACK_BYTES));
-            return Frame.of(Side.LEFT, part.getKey(), mapper, 0, 1, bytes.length, payload);
-        });
         return Iterators.map(
-                ShuffleBlockReader.withEndMarkers(frames, mapper), frame -> Shuffles.record(frame, context));
+                byPadding.entrySet().iterator(),
+                part -> Messages.of(part.getKey(), BlockMatches.serialize(part.getValue()), context));
     }
 
     private Map<ShuffleBlock.Id, RoaringBitmap> joinAgain(KeptMatches tile, TaskContext context) {

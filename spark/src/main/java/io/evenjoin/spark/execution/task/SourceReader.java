@@ -41,7 +41,7 @@ public record SourceReader(TaskWork work) implements Serializable {
 
     private Iterator<Frame> fetch(Fetch fetch, TaskContext context) {
         return Iterators.thenRun(
-                work.shuffles().read(List.of(fetch), context).next(),
+                work.shuffles().readRows(fetch, context),
                 () -> work.bucketCache().count(fetch, context));
     }
 }

@@ -27,14 +27,12 @@ import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.shim.ExecutorDisk;
 import io.evenjoin.spark.shim.ExecutorState;
-import io.evenjoin.spark.shim.MapStage;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.spark.shuffle.BucketCache;
 import io.evenjoin.spark.shuffle.MapReports;
 import io.evenjoin.spark.shuffle.MatchStore;
-import io.evenjoin.spark.shuffle.ShuffleBlockReader;
-import io.evenjoin.spark.shuffle.Shuffles;
+import io.evenjoin.spark.shuffle.RoundShuffles;
 import io.evenjoin.spark.stage.ClaimedUnits;
 import io.evenjoin.spark.stage.TaskClock;
 import io.evenjoin.spark.stage.TaskSettings;
@@ -50,7 +48,6 @@ import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.util.LongAccumulator;
 import org.roaringbitmap.RoaringBitmap;
-import scala.Product2;
 
 /**
  * What runs on the executors: core's mapper and kernel, given Spark's memory, disks and shuffle.
@@ -61,7 +58,7 @@ import scala.Product2;
 public record TaskWork(
         JoinSpec spec,
         Operands operands,
-        Shuffles shuffles,
+        RoundShuffles shuffles,
         BucketCache bucketCache,
         MatchStore matchStore,
         LongAccumulator pairsTried,
@@ -72,8 +69,7 @@ public record TaskWork(
     /** The memory that a task reserves before anything else. With less it would be very slow. */
     private static final long MIN_JOIN_BYTES = 4 << 20;
 
-    public Iterator<Product2<Integer, Frame>> route(
-            Routes routes, List<Rows> inputs, MapReports reports, TaskContext context) {
+    public Iterator<Frame> route(Routes routes, List<Rows> inputs, MapReports reports, TaskContext context) {
         TaskMemory memory = TaskMemory.reserve(context, Mapper.memoryBytes(spec, routes));
         List<Mapper> mappers = new ArrayList<>();
         Iterator<Frame> frames = Iterators.flatMap(inputs.iterator(), rows -> {
@@ -85,9 +81,7 @@ public record TaskWork(
             mappers.add(new Mapper(spec, routes, context.partitionId(), input));
             return mappers.get(mappers.size() - 1);
         });
-        Iterator<Frame> marked = ShuffleBlockReader.withEndMarkers(
-                MapStage.serializesAtOnce() ? frames : Iterators.map(frames, Frame::alone), context.partitionId());
-        return Iterators.thenRun(Iterators.map(marked, frame -> Shuffles.record(frame, context)), () -> {
+        return Iterators.thenRun(frames, () -> {
             reports.add(
                     new MapReports.Entry(ExecutorState.self().name(), Mapper.report(context.partitionId(), mappers)));
             memory.close();
@@ -102,9 +96,7 @@ public record TaskWork(
         long kept = keepMinimum(context);
         TaskResources resources =
                 resources(kept + TaskMemory.reserve(context, bytes - kept).getUsed(), new ReusedArrays(), context);
-        Iterator<Frame> frames = bucketCache
-                .find(fetch, context)
-                .orElseGet(() -> shuffles.read(List.of(fetch), context).next());
+        Iterator<Frame> frames = bucketCache.find(fetch, context).orElseGet(() -> shuffles.readRows(fetch, context));
         Both<SpillableBuffer> buffers = SpillableBuffer.receive(spec, fetch, frames, resources);
         bucketCache.count(fetch, context);
         if (source.reduces()) {
@@ -181,10 +173,7 @@ public record TaskWork(
         Map<ShuffleBlock.Id, RoaringBitmap> union = new HashMap<>();
         BlockMatches.addAll(union, unit.matched());
         long missing = unit.moreMatches().rows();
-        for (Iterator<Frame> frames =
-                        shuffles.read(List.of(unit.moreMatches()), context).next();
-                frames.hasNext();
-                missing--) {
+        for (Iterator<Frame> frames = shuffles.readMatches(unit.moreMatches(), context); frames.hasNext(); missing--) {
             BlockMatches.addAll(
                     union, BlockMatches.deserialize(frames.next().payload().bytes()));
         }

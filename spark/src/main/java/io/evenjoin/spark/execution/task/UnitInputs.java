@@ -1,13 +1,15 @@
 package io.evenjoin.spark.execution.task;
 
+import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.shuffle.Prefetch;
-import io.evenjoin.spark.shuffle.ShuffleBlockReader;
-import io.evenjoin.spark.shuffle.Shuffles;
+import io.evenjoin.spark.shuffle.RoundShuffles;
+import io.evenjoin.spark.shuffle.Shuffle;
 import io.evenjoin.spark.stage.ClaimedUnits;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -21,16 +23,20 @@ interface UnitInputs extends Iterator<UnitInputs.Input>, AutoCloseable {
     @Override
     void close();
 
-    static Iterator<Input> ofList(Iterator<WorkUnit> ofTask, Shuffles shuffles, TaskContext context) {
+    /** @param ofTask all of one round */
+    static Iterator<Input> ofList(Iterator<WorkUnit> ofTask, RoundShuffles shuffles, TaskContext context) {
         List<WorkUnit> units = new ArrayList<>();
         ofTask.forEachRemaining(units::add);
-        ShuffleBlockReader reader =
-                shuffles.read(units.stream().map(WorkUnit::fetch).toList(), context);
+        List<Fetch> fetches = units.stream().map(WorkUnit::fetch).toList();
+        if (fetches.isEmpty()) {
+            return Collections.emptyIterator();
+        }
+        Shuffle.Reader reader = shuffles.rowsOf(fetches.get(0)).read(fetches, context);
         return Iterators.map(units.iterator(), unit -> new Input(unit, grantedBytes -> reader.next()));
     }
 
     /** @param joinBytes the most memory for one unit and the next one's frames together */
-    static UnitInputs ofClaims(ClaimedUnits units, Shuffles shuffles, long joinBytes, TaskContext context) {
+    static UnitInputs ofClaims(ClaimedUnits units, RoundShuffles shuffles, long joinBytes, TaskContext context) {
         return new UnitInputs() {
             /** Null, or that of the unit ahead. */
             private Prefetch prefetch;
@@ -47,9 +53,8 @@ interface UnitInputs extends Iterator<UnitInputs.Input>, AutoCloseable {
                 if (unit != expected) {
                     close();
                 }
-                Iterator<Frame> frames = prefetch == null
-                        ? shuffles.read(List.of(unit.fetch()), context).next()
-                        : prefetch.frames();
+                Iterator<Frame> frames =
+                        prefetch == null ? shuffles.readRows(unit.fetch(), context) : prefetch.frames();
                 prefetch = null;
                 return new Input(unit, grantedBytes -> Iterators.thenRun(frames, () -> fetchAhead(grantedBytes)));
             }
@@ -65,7 +70,9 @@ interface UnitInputs extends Iterator<UnitInputs.Input>, AutoCloseable {
             /** A unit holds frames in a third of its memory at most. */
             private void fetchAhead(long grantedBytes) {
                 long spareBytes = Math.min(joinBytes - grantedBytes, joinBytes / 3);
-                units.ahead().ifPresent(next -> prefetch = new Prefetch(shuffles, next.fetch(), spareBytes, context));
+                units.ahead()
+                        .ifPresent(next -> prefetch =
+                                new Prefetch(shuffles.rowsOf(next.fetch()), next.fetch(), spareBytes, context));
             }
         };
     }

@@ -1,4 +1,4 @@
-package io.evenjoin.spark.execution.streamed;
+package io.evenjoin.spark.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.evenjoin.spark.execution.streamed;
+package io.evenjoin.spark.stage;
 
 import java.util.Map;
 import java.util.OptionalLong;
@@ -8,8 +8,7 @@ import java.util.WeakHashMap;
  * Keeps the tables of joins that run at once within the memory that one may take. Spark does not: it grants a charge by
  * evicting those of other tables, which running tasks still hold.
  */
-final class TableBudget {
-    static final TableBudget OF_THIS_DRIVER = new TableBudget();
+public final class TableBudget {
 
     /** Tables that are this small together fit in the heap that Spark keeps in reserve. */
     private static final long HARMLESS_BYTES = 64 << 20;
@@ -17,7 +16,7 @@ final class TableBudget {
     private final Map<Object, Long> bytesByJoin = new WeakHashMap<>();
 
     /** Replaces the join's reservation, and returns whether it has one now. A join that is alone always has. */
-    synchronized boolean reserve(Object join, long bytes, long maxBytes) {
+    public synchronized boolean reserve(Object join, long bytes, long maxBytes) {
         release(join);
         long own = Math.min(bytes, maxBytes);
         boolean fits = own <= freeBytes(maxBytes);
@@ -31,7 +30,7 @@ final class TableBudget {
      * Reserves for a table whose size is only estimated, and returns the bytes that it must not outgrow. The margin is half
      * of what the estimate leaves, so that other joins can begin too.
      */
-    synchronized OptionalLong reserveWithMargin(Object join, long estimatedBytes, long maxBytes) {
+    public synchronized OptionalLong reserveWithMargin(Object join, long estimatedBytes, long maxBytes) {
         if (!reserve(join, estimatedBytes, maxBytes)) {
             return OptionalLong.empty();
         }
@@ -39,7 +38,7 @@ final class TableBudget {
                 bytesByJoin.merge(join, freeBytes(maxBytes) / 2, (own, margin) -> Math.min(own + margin, maxBytes)));
     }
 
-    synchronized void release(Object join) {
+    public synchronized void release(Object join) {
         bytesByJoin.remove(join);
     }
 
