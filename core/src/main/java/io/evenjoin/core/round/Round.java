@@ -30,7 +30,9 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -67,6 +69,13 @@ final class Round {
     /** All that must know of the units that have joined or padded. Dry runs are not among those. */
     private final List<UnitListener> listeners;
 
+    /** The stages that emit rows, in their order. */
+    private enum Step {
+        JOIN,
+        SPREAD,
+        PAD
+    }
+
     /** A tile that emitted nothing because its estimated output was over its budget. */
     private record OverBudget(WorkUnit.Chunks tile, Volume output) {}
 
@@ -99,9 +108,9 @@ final class Round {
     }
 
     DeferredWork run(Stages stages) {
-        join(stages, "join", planner.spec().defers() ? firstTasks() : settled(stages, firstTasks()));
-        join(stages, "spread", sharesOfOverBudget());
-        join(stages, "pad", paddingAfterTiles.tasks(stages));
+        join(stages, Step.JOIN, planner.spec().defers() ? firstTasks() : settled(stages, firstTasks()));
+        join(stages, Step.SPREAD, sharesOfOverBudget());
+        join(stages, Step.PAD, paddingAfterTiles.tasks(stages));
         return deferredWork;
     }
 
@@ -230,33 +239,42 @@ final class Round {
         }
     }
 
-    private void join(Stages stages, String stage, List<Task> units) {
+    private void join(Stages stages, Step step, List<Task> units) {
+        if (units.isEmpty()) {
+            return;
+        }
+        if (step == Step.JOIN) {
+            stages.planned(units);
+        }
         // With narrower joins, no unit stays where its rows were read: one worker may have read just the rows that all
         // those joins keep, such as the latest.
         List<Task> placed = planner.spec().hasUnplannedOutput()
                 ? units.stream().map(Task::anywhere).toList()
                 : units;
-        String name = stage + " " + counts.routes().round();
+        int round = counts.routes().round();
+        String name = step.name().toLowerCase(Locale.ROOT) + " " + round;
         UnitListener listener =
                 (worker, unit, outcome) -> listeners.forEach(each -> each.finished(worker, unit, outcome));
-        if (stages.takesClaims() && !placed.isEmpty()) {
+        Optional<Stages.Claims> claims = stages.claims();
+        if (claims.isPresent()) {
             ClaimableUnits claimable = TaskPacker.forClaims(placed, limits, planner.spec());
             // Later stages only finish what this one has begun, and a split that a unit scans has all keys.
-            int steps = name.equals("join 1") && unshuffled.isEmpty() ? stages.recordedSteps() : 0;
-            takeClaimed(
-                    steps == 0 ? stages.joinByClaims(name, claimable) : joinInSteps(stages, name, claimable, steps),
-                    claimable,
-                    listener);
+            int steps = step == Step.JOIN && round == 1 && unshuffled.isEmpty()
+                    ? claims.get().recordedSteps()
+                    : 0;
+            takeClaimed(joinInSteps(claims.get(), name, claimable, steps), claimable, listener);
         } else {
             runAll(stages, placed, tasks -> stages.join(name, tasks), listener);
         }
     }
 
-    private List<Stages.Claimed> joinInSteps(Stages stages, String name, ClaimableUnits units, int steps) {
+    private List<Stages.Claimed> joinInSteps(Stages.Claims claims, String name, ClaimableUnits units, int steps) {
+        if (steps == 0) {
+            return claims.join(name, units, Optional.empty());
+        }
         KeyTracker tracker = new KeyTracker(counts, units, paddingAfterTiles.partitions());
         int files = steps * planner.spec().tuning().cores();
-        return stages.joinByClaims(
-                name, steps == 1 ? units : tracker.inSteps(steps).inAtLeast(files), tracker);
+        return claims.join(name, steps == 1 ? units : tracker.inSteps(steps).inAtLeast(files), Optional.of(tracker));
     }
 
     /** Checks by the tasks' own reports that each unit is in exactly one of the files that count. */

@@ -13,6 +13,7 @@ import io.evenjoin.core.task.WorkUnit;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The stages that the rounds run on a cluster. Each call runs one stage to its end, and recovers from failures itself.
@@ -61,6 +62,22 @@ public interface Stages {
     /** A unit that pads, with the place of all its matches, and how many of its rows have one. */
     record Gathered(WorkUnit.Padding unit, long matchedRows) {}
 
+    /** Stages whose tasks claim their units. */
+    interface Claims {
+        /**
+         * In about how many parts the stage "join 1" should finish its keys, or zero if nobody keeps a record of them. It is
+         * asked just before that stage.
+         */
+        int recordedSteps();
+
+        /**
+         * Runs tasks that claim these units, until each is in the files of one attempt that counts.
+         *
+         * @param tracker gets each attempt as soon as its files count
+         */
+        List<Claimed> join(String stage, ClaimableUnits units, Optional<KeyTracker> tracker);
+    }
+
     /** Scans both tables and routes their rows into the first round's shuffle. */
     ShuffleCounts routeInput(Routes routes);
 
@@ -75,30 +92,15 @@ public interface Stages {
     /** Called after each routing with the total pairs of all the hot keys that are known so far. */
     default void expect(double pairs) {}
 
+    /** Is told of the units of a round's stage "join" before they run, unless there are none. */
+    default void planned(List<Task> units) {}
+
     /** Runs tasks that join or pad, and returns one result for each, in order. */
     List<Finished> join(String stage, List<Task> tasks);
 
-    /** Whether {@link #joinByClaims} is to be used in place of {@link #join}. */
-    default boolean takesClaims() {
-        return false;
-    }
-
-    /** Runs tasks that claim these units, until each is in the files of one attempt that counts. */
-    default List<Claimed> joinByClaims(String stage, ClaimableUnits units) {
-        throw new UnsupportedOperationException("These stages give each task a list of units");
-    }
-
-    /**
-     * In about how many parts the stage "join 1" should finish its keys, or zero if nobody keeps a record of them. It is
-     * asked just before that stage.
-     */
-    default int recordedSteps() {
-        return 0;
-    }
-
-    /** Like {@link #joinByClaims}, and gives the tracker each attempt as soon as its files count. */
-    default List<Claimed> joinByClaims(String stage, ClaimableUnits units, KeyTracker tracker) {
-        throw new UnsupportedOperationException("These stages keep no record of finished keys");
+    /** Returns how to run a stage by claims, if that is to be done in place of {@link #join}. */
+    default Optional<Claims> claims() {
+        return Optional.empty();
     }
 
     /** Like {@link #join}, for tasks of {@link WorkUnit.DryRun dry runs}, which are no part of the output. */

@@ -2,19 +2,18 @@ package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.aggregate.PartialAggregate;
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.filter.KeysFirstPlan;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.placement.WorkerHistory;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.progress.FinishedSplits;
-import io.evenjoin.core.progress.FinishedWork;
 import io.evenjoin.core.report.DiskForecast;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
-import io.evenjoin.core.report.KeysFirstReport;
+import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.round.LazyStages;
 import io.evenjoin.core.round.Rounds;
@@ -25,8 +24,8 @@ import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
-import io.evenjoin.core.stream.StreamPlan;
 import io.evenjoin.spark.execution.keysfirst.KeysFirst;
+import io.evenjoin.spark.execution.ledger.FileLedger;
 import io.evenjoin.spark.execution.ledger.MapperOutput;
 import io.evenjoin.spark.execution.ledger.Resumption;
 import io.evenjoin.spark.execution.ledger.WrittenSplits;
@@ -34,13 +33,17 @@ import io.evenjoin.spark.execution.output.DiscardSink;
 import io.evenjoin.spark.execution.output.JoinOutcome;
 import io.evenjoin.spark.execution.output.SinkFactory;
 import io.evenjoin.spark.execution.output.WorkRecord;
+import io.evenjoin.spark.execution.plan.JoinPlan;
+import io.evenjoin.spark.execution.plan.JoinPlanner;
 import io.evenjoin.spark.execution.profile.ProfiledInputs;
 import io.evenjoin.spark.execution.profile.SizePrediction;
 import io.evenjoin.spark.execution.round.LazyOutput;
 import io.evenjoin.spark.execution.round.LazyTasks;
 import io.evenjoin.spark.execution.round.MatchShuffle;
+import io.evenjoin.spark.execution.round.RoutedInput;
 import io.evenjoin.spark.execution.round.RoutedTables;
 import io.evenjoin.spark.execution.round.SparkStages;
+import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.side.JoinInput;
 import io.evenjoin.spark.execution.streamed.StreamedJoin;
 import io.evenjoin.spark.execution.task.PartialAggregateOutput;
@@ -60,12 +63,10 @@ import io.evenjoin.spark.stage.LiveWorkers;
 import io.evenjoin.spark.stage.StageRunner;
 import io.evenjoin.spark.stage.Timeline;
 import java.io.Serializable;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
-import java.util.function.Function;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -97,14 +98,15 @@ public final class JoinRun implements AutoCloseable {
     private final Runnable check;
     private final long reportedMatchBytes;
     private final ProfiledInputs inputs;
-    private final String keysFirstMode;
-    private final String sharedTableMode;
+    private final JoinPlanner plans;
     private final Resumption.Mode resumeMode;
     private final WaveProgress progress;
     private final WavePlanner waves;
     private final long startNanos = System.nanoTime();
-    private Optional<KeysFirstPlan> keysFirstPlan = Optional.empty();
-    private Optional<StreamPlan> streamPlan = Optional.empty();
+
+    /** Null until the routing is about to begin. */
+    private JoinPlan plan;
+
     private DoubleConsumer pairsListener = pairs -> {};
 
     /**
@@ -137,14 +139,11 @@ public final class JoinRun implements AutoCloseable {
         Tuning tuning = TuningSettings.of(spark, conf, cluster, repeatable && !packing.aggregated());
         spec = operands.spec(tuning, packing, seed == 0 ? drawn : KeyHash.of(seed))
                 .withNarrowerJoins(narrowerJoins);
-        keysFirstMode = Setting.KEYS_FIRST.choice(conf, "auto", "never", "filter", "bits");
+
         reportedMatchBytes = MatchShuffle.reportedBytes(spark, conf);
         accounting = new RowAccounting(spec);
         resumeMode = Resumption.Mode.of(conf);
-        boolean needsShuffle =
-                List.of("filter", "bits").contains(keysFirstMode) || resumeMode == Resumption.Mode.ALWAYS;
-        String wanted = Setting.SHARED_TABLE.choice(conf, "auto", "never", "left", "right");
-        sharedTableMode = wanted.equals("auto") && needsShuffle ? "never" : wanted;
+
         this.progress = new WaveProgress(progress);
         timeline = new Timeline(spark, spec, this.progress);
         runner = new StageRunner(
@@ -156,6 +155,13 @@ public final class JoinRun implements AutoCloseable {
                 timeline,
                 () -> inputs.left().isComputed() || inputs.right().isComputed());
         this.inputs = new ProfiledInputs(spark, runner, spec, operands, inputs);
+        plans = new JoinPlanner(
+                spark,
+                conf,
+                spec,
+                this.inputs::inputs,
+                () -> workers.now().size(),
+                resumeMode == Resumption.Mode.ALWAYS);
         waves = new WavePlanner(spark, conf, runner, workers, plannedWorkers, this.inputs);
     }
 
@@ -168,20 +174,13 @@ public final class JoinRun implements AutoCloseable {
     public SizeForecast predict(Profile profile, TileSizeEstimator tileSizes) {
         return new SizePrediction(spark, runner, operands, inputs)
                 .forecast(profile, tileSizes, () -> workers.now().size())
-                .with(toStream(profile)
-                        .map(chosen -> chosen.forecast(profile))
-                        .or(() -> inputs.keysFirst(keysFirstMode, profile)
-                                .map(chosen -> chosen.plan().forecast(profile)))
-                        .orElse(KeysFirstReport.NONE));
+                .with(plans.best(profile).forecast(profile));
     }
 
     /** Runs stages that ask the workers for their free space and sample some rows, to predict the size of the shuffle. */
     public DiskForecast predictDisks(Profile profile) {
-        Optional<Profile> kept = toStream(profile)
-                .map(StreamedJoin.Choice::routed)
-                .or(() -> inputs.keysFirst(keysFirstMode, profile)
-                        .map(chosen -> chosen.plan().kept(profile, Both.of(side -> null), spec.tuning())));
-        return waves.forecast(planner(profile), kept.orElse(profile), kept.isPresent());
+        JoinPlan best = plans.best(profile);
+        return waves.forecast(planner(profile), best.routed(profile, spec.tuning()), !best.routesAllRows());
     }
 
     /**
@@ -195,48 +194,43 @@ public final class JoinRun implements AutoCloseable {
     public <R extends Serializable> JoinOutcome<R> join(
             Profile profile, ProjectionPlan projection, SinkFactory<R> sinks, Optional<WorkRecord<R>> record) {
         Resumption<R> resumption = new Resumption<>(record, resumeMode, spec, profile, startNanos);
-        Optional<StreamPlan> earlierStream = resumption.earlier().flatMap(FinishedWork::stream);
-        Optional<StreamedJoin> streamed = toStream(profile)
-                .filter(chosen -> !resumption.hasEarlierWork()
-                        && waves.plan(planner(profile), chosen.routed(), /* keysFirst= */ true, KeyRanges.ALL)
-                                        .size()
-                                == 1)
-                .or(() -> earlierStream.flatMap(plan -> inputs.toStream(plan, profile, streamingWorkers())))
-                .flatMap(chosen -> inputs.build(chosen, projection.before(sinks.copyPolicy())));
-        if (streamed.isPresent()) {
-            return stream(streamed.get(), profile, projection, sinks, resumption);
-        }
-        WrittenSplits.requireSame(earlierStream.isEmpty(), "workers");
-        Optional<KeysFirst> keysFirst = resumption
-                .earlier()
-                .map(earlier -> earlier.keysFirst().map(inputs::keysFirst))
-                .orElseGet(() -> inputs.keysFirst(keysFirstMode, profile));
+        FileLedger<Projected<R>> ledger = new FileLedger<>(this::countProjection);
         SinkFactory<Projected<R>> unnumbered =
                 ProjectedOutput.before(sinks, projection, 0, spec.tuning().batchRows());
         MapperOutput<Projected<R>> ofMappers =
-                new MapperOutput<>(spark, unnumbered, runner.clock(), resumption.earlierSplits());
-        KeysFirst.Routed routed = shuffled(keysFirst, profile, ofMappers);
-        ProjectedOutput<R> output = new ProjectedOutput<>(projection, sinks, !spec.isLazy(), accounting.loads());
-        SparkStages<Projected<R>> stages = stages(routed.tables(), output, unnumbered);
-        accounting.countOutputAtOnce();
-        resumption.follow(keysFirstPlan);
-        try {
-            new WaveRun<>(accounting, resumption, ofMappers, progress)
+                new MapperOutput<>(spark, unnumbered, runner.clock(), resumption.earlierSplits(), ledger);
+        CopyPolicy copying = projection.before(sinks.copyPolicy());
+        RoutedInput input = resumption
+                .earlier()
+                .map(earlier -> plans.of(earlier, profile))
+                .orElseGet(() -> Optional.of(plans.best(profile)).filter(best -> suitsTheDisks(best, profile)))
+                .flatMap(first -> open(first, profile, ofMappers, copying))
+                .orElseGet(() -> {
+                    WrittenSplits.requireSame(!resumption.hasEarlierWork(), "workers");
+                    return openWithoutTable(profile, ofMappers);
+                });
+        try (RoutedTables tables = tablesOf(input)) {
+            resumption.follow(plan);
+            accounting.countOutputAtOnce();
+            SparkStages<Projected<R>> stages =
+                    stages(tables, new ProjectedOutput<>(projection, sinks, !spec.isLazy()), ledger, unnumbered);
+            KeyRanges keys = resumption.unfinishedKeys();
+            new WaveRun<>(accounting, resumption, ofMappers, ledger, progress)
                     .run(
-                            waves.plan(
-                                    planner(profile),
-                                    routed.profile(),
-                                    keysFirst.isPresent(),
-                                    resumption.unfinishedKeys()),
+                            plan instanceof JoinPlan.Streamed
+                                    ? List.of(keys)
+                                    : waves.plan(planner(profile), input.profile(), !plan.routesAllRows(), keys),
                             planner(profile),
-                            routed.profile(),
-                            stages,
-                            () -> count(output, ofMappers));
-            List<Projected<R>> results = new ArrayList<>(stages.taskResults());
-            ofMappers.winners().values().forEach(task -> results.add(task.result()));
-            return resumption.withEarlierWork(checked(results, stages));
-        } finally {
-            stages.tables().close();
+                            stages);
+            input.finish(accounting);
+            check.run();
+            List<Projected<R>> results = ledger.results();
+            return resumption.withEarlierWork(new JoinOutcome<>(
+                    results.stream().map(Projected::result).toList(),
+                    report(stages)
+                            .withProjected(results.stream()
+                                    .mapToLong(Projected::addedRows)
+                                    .sum())));
         }
     }
 
@@ -250,11 +244,9 @@ public final class JoinRun implements AutoCloseable {
     public LazyTasks lazily(boolean triesCondition, Consumer<JoinReport> planned, Consumer<JoinReport> complete) {
         try (timeline) {
             Profile profile = profile();
-            KeysFirst.Routed routed = shuffled(profile);
-            SparkStages<Boolean> stages = stages(routed.tables(), new SinkOutput<>(DiscardSink.FACTORY));
+            SparkStages<Boolean> stages = withoutFiles(profile, new SinkOutput<>(DiscardSink.FACTORY));
             LazyStages lazy = new LazyStages(spec, stages, accounting, triesCondition);
-            runRounds(profile, routed, lazy);
-            check.run();
+            runRounds(profile, stages.tables().input(), lazy);
             WorkerHistory history = workers.history();
             planned.accept(report(stages, history, 0));
             RDD<OutputBatches> outputs = new LazyOutput(
@@ -276,10 +268,8 @@ public final class JoinRun implements AutoCloseable {
         try (timeline) {
             Profile profile = profile();
             PartialAggregateOutput groups = new PartialAggregateOutput(aggregate);
-            KeysFirst.Routed routed = shuffled(profile);
-            SparkStages<Boolean> stages = stages(routed.tables(), groups);
-            runRounds(profile, routed, stages);
-            check.run();
+            SparkStages<Boolean> stages = withoutFiles(profile, groups);
+            runRounds(profile, stages.tables().input(), stages);
             reader.accept(report(stages));
             return groups.rows(spark, output, spec.tuning().cores());
         }
@@ -303,98 +293,74 @@ public final class JoinRun implements AutoCloseable {
         inputs.close();
     }
 
-    private Optional<StreamedJoin.Choice> toStream(Profile profile) {
-        return inputs.toStream(sharedTableMode, profile, streamingWorkers());
+    /** A streamed join has only one wave. */
+    private boolean suitsTheDisks(JoinPlan candidate, Profile profile) {
+        return !(candidate instanceof JoinPlan.Streamed streamed)
+                || waves.plan(planner(profile), streamed.routed(), /* keysFirst= */ true, KeyRanges.ALL)
+                                .size()
+                        == 1;
     }
 
-    private int streamingWorkers() {
-        return Math.max(spec.tuning().workers(), workers.now().size());
-    }
-
-    /** Runs a join whose table has been built. It has one wave, and records nothing from which it could be resumed. */
-    private <R extends Serializable> JoinOutcome<R> stream(
-            StreamedJoin join,
-            Profile profile,
-            ProjectionPlan projection,
-            SinkFactory<R> sinks,
-            Resumption<R> resumption) {
-        streamPlan = Optional.of(join.plan());
-        SinkFactory<Projected<R>> unnumbered =
-                ProjectedOutput.before(sinks, projection, 0, spec.tuning().batchRows());
-        resumption.follow(join.plan());
-        Function<FinishedSplits, MapperOutput<Projected<R>>> ownSinks =
-                earlier -> new MapperOutput<>(spark, unnumbered, runner.clock(), earlier);
-        MapperOutput<Projected<R>> ofMappers = ownSinks.apply(resumption.earlierSplits());
-        MapperOutput<Projected<R>> ofTable = ownSinks.apply(FinishedSplits.NONE);
-        ProjectedOutput<R> output = new ProjectedOutput<>(projection, sinks, /* mayRepack= */ true, accounting.loads());
-        KeysFirst.Routed routed = join.routed(ofMappers);
-        try (RoutedTables tables = routed.tables()) {
-            SparkStages<Projected<R>> stages = stages(tables, output, unnumbered);
-            List<Projected<R>> results = new ArrayList<>();
-            new WaveRun<>(accounting, resumption, ofMappers, progress)
-                    .run(List.of(resumption.unfinishedKeys()), planner(profile), routed.profile(), stages, () -> {
-                        results.addAll(count(output, ofMappers));
-                        join.account(ofMappers, accounting);
-                    });
-            results.addAll(stages.taskResults());
-            join.padTable(ofTable, accounting);
-            results.addAll(count(output, ofTable));
-            return resumption.withEarlierWork(checked(results, stages));
+    /** Takes this plan, and runs its stages before the routing. Returns nothing if it streams, and must give that up. */
+    private Optional<RoutedInput> open(
+            JoinPlan chosen, Profile profile, MapperOutput<?> ofMappers, CopyPolicy copying) {
+        plan = chosen;
+        JoinSpec withIds = inputs.withDictionaries();
+        if (chosen instanceof JoinPlan.Streamed streamed) {
+            return StreamedJoin.open(runner, withIds, operands, inputs.inputs(), streamed, ofMappers, copying);
         }
+        if (chosen instanceof JoinPlan.Tested tested) {
+            return Optional.of(
+                    KeysFirst.open(runner, withIds, operands, inputs.inputs(), tested.test(), profile, ofMappers));
+        }
+        InputScan scan = inputs.scanWithIds();
+        return Optional.of(new RoutedInput.Whole(scan, inputs.costs(scan), profile));
     }
 
-    /** Counts the winning attempts of tasks that had sinks of their own, and returns their results. */
-    private static <R> List<Projected<R>> count(ProjectedOutput<R> output, MapperOutput<Projected<R>> tasks) {
-        tasks.winners().values().forEach(task -> output.count(task.padded().worker(), task.result()));
-        return tasks.winners().values().stream()
-                .map(MapperOutput.Written::result)
-                .toList();
+    private RoutedInput openWithoutTable(Profile profile, MapperOutput<?> ofMappers) {
+        return open(plans.withoutTable(profile), profile, ofMappers, CopyPolicy.NEVER)
+                .orElseThrow();
     }
 
-    private <R extends Serializable> JoinOutcome<R> checked(List<Projected<R>> results, SparkStages<?> stages) {
-        check.run();
-        return new JoinOutcome<>(
-                results.stream().map(Projected::result).toList(),
-                report(stages)
-                        .withProjected(
-                                results.stream().mapToLong(Projected::addedRows).sum()));
+    private RoutedTables tablesOf(RoutedInput input) {
+        return new RoutedTables(runner, inputs.withDictionaries(), operands, input);
     }
 
-    /** For a join whose mappers have no output. */
-    private KeysFirst.Routed shuffled(Profile profile) {
+    /** A worker's output is what its sinks were given, after lookups and filters. */
+    private void countProjection(FileLedger.Entry<? extends Projected<?>> files) {
+        accounting
+                .loads()
+                .addOutput(
+                        files.worker(),
+                        new Volume(
+                                (double) files.result().addedRows(),
+                                files.result().addedBytes()));
+    }
+
+    /** Returns the stages of a join whose rows Spark reads. */
+    private SparkStages<Boolean> withoutFiles(Profile profile, TaskOutput<Boolean> output) {
         SinkFactory<Boolean> none = (attempt, memoryBytes) -> {
             throw new IllegalStateException("Only the mappers of a write can pad rows");
         };
-        return shuffled(
-                inputs.keysFirst(keysFirstMode, profile),
-                profile,
-                new MapperOutput<>(spark, none, runner.clock(), FinishedSplits.NONE));
+        FileLedger<Boolean> ledger = new FileLedger<>(files -> {});
+        RoutedInput input =
+                openWithoutTable(profile, new MapperOutput<>(spark, none, runner.clock(), FinishedSplits.NONE, ledger));
+        return stages(tablesOf(input), output, ledger, DiscardSink.FACTORY);
     }
 
-    /** Returns the tables of a join that shuffles both sides, after any stages that read their keys. */
-    private KeysFirst.Routed shuffled(Optional<KeysFirst> keysFirst, Profile profile, MapperOutput<?> ofMappers) {
-        JoinSpec withIds = inputs.withDictionaries();
-        keysFirstPlan = keysFirst.map(KeysFirst::plan);
-        return keysFirst
-                .map(chosen -> chosen.run(withIds, profile, ofMappers))
-                .orElseGet(() -> new KeysFirst.Routed(inputs.bothSides(withIds), profile));
-    }
-
-    private void runRounds(Profile ofAllRows, KeysFirst.Routed routed, Stages stages) {
-        Rounds.run(planner(ofAllRows), routed.profile(), stages, accounting, routed.tables()::withoutPartner);
-    }
-
-    private <R extends Serializable> SparkStages<R> stages(RoutedTables tables, TaskOutput<R> taskOutput) {
-        return stages(tables, taskOutput, DiscardSink.FACTORY);
+    private void runRounds(Profile ofAllRows, RoutedInput input, Stages stages) {
+        Rounds.run(planner(ofAllRows), input.profile(), stages, accounting, () -> input.reconcile(accounting));
+        check.run();
     }
 
     private <R extends Serializable> SparkStages<R> stages(
-            RoutedTables tables, TaskOutput<R> taskOutput, SinkFactory<?> rerunSinks) {
+            RoutedTables tables, TaskOutput<R> taskOutput, FileLedger<R> ledger, SinkFactory<?> rerunSinks) {
         return new SparkStages<>(
                 runner,
                 tables,
                 new SparkStages.Setup<>(
                         taskOutput,
+                        ledger,
                         pairsListener.andThen(timeline::expect),
                         this::hotKeys,
                         reportedMatchBytes,
@@ -424,9 +390,6 @@ public final class JoinRun implements AutoCloseable {
                 accounting.sentRatio(stages.tables().refetchedBytes()),
                 spec.hash().equals(APPLICATION_HASH) ? 0 : spec.hash().seed(),
                 accounting.loads().largestScan(),
-                keysFirstPlan
-                        .map(plan -> plan.report(accounting.unroutedRows()))
-                        .or(() -> streamPlan.map(plan -> plan.report(accounting.unroutedRows())))
-                        .orElse(KeysFirstReport.NONE));
+                plan.report(accounting.unroutedRows()));
     }
 }

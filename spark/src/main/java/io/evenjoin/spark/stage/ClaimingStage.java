@@ -14,7 +14,6 @@ import io.evenjoin.spark.shim.LaunchedAttempt;
 import io.evenjoin.spark.shim.OtherJobs;
 import java.io.Serializable;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,7 +38,7 @@ import org.apache.spark.rdd.RDD;
  *   executor   ClaimedUnits &lt;------------- ClaimingTask --------+
  * </pre>
  */
-public final class ClaimingStage<T> extends Stage<List<ClaimingTask.Result<T>>> {
+public final class ClaimingStage<T> extends Stage<Void> {
     /** How long a complete stage waits for its spare tasks to end, so that their job need not be cancelled. */
     private static final Duration LAST_WAIT = Duration.ofMillis(300);
 
@@ -58,7 +57,7 @@ public final class ClaimingStage<T> extends Stage<List<ClaimingTask.Result<T>>> 
     private final StallTimer stall = new StallTimer(System::nanoTime);
     private final Set<List<Integer>> tasksOfJobs = new HashSet<>();
     private final Map<Long, ClaimingTask.Result<T>> resultByAttempt = new HashMap<>();
-    private final List<ClaimingTask.Result<T>> winners = new ArrayList<>();
+    private int winners;
     private int firstJobId = Integer.MAX_VALUE;
     private int toleratedFailures;
     private boolean awaitsSpareTasks;
@@ -66,7 +65,7 @@ public final class ClaimingStage<T> extends Stage<List<ClaimingTask.Result<T>>> 
     /**
      * @param partitions returns an RDD with a partition for each list, which depends on the shuffles that the units read
      * @param plannedCores dynamic allocation is asked for so many, by tasks that wait for a core
-     * @param won gets each result soon after it is certain to count
+     * @param won gets each result that counts, soon after that is certain
      */
     public record Tasks<T>(
             Function<List<List<Integer>>, RDD<Integer>> partitions,
@@ -153,9 +152,9 @@ public final class ClaimingStage<T> extends Stage<List<ClaimingTask.Result<T>>> 
     }
 
     @Override
-    List<ClaimingTask.Result<T>> result() {
-        runner.timeline().end(winners.size());
-        return winners;
+    Void result() {
+        runner.timeline().end(winners);
+        return null;
     }
 
     /** It judges the failures of its jobs one by one, and lets the other jobs go on. */
@@ -179,8 +178,8 @@ public final class ClaimingStage<T> extends Stage<List<ClaimingTask.Result<T>>> 
     }
 
     private void takeNewWinners() {
-        for (long attempt : claims.winners().stream().skip(winners.size()).toList()) {
-            winners.add(resultByAttempt.get(attempt));
+        for (long attempt : claims.winners().stream().skip(winners).toList()) {
+            winners++;
             tasks.won().accept(resultByAttempt.get(attempt));
         }
     }

@@ -156,9 +156,8 @@ public final class StageRunner {
                 results -> results.values().stream().map(Optional::ofNullable).toList());
     }
 
-    /** Starts a stage whose tasks claim its units under the load cap. It returns the results that count. */
-    public <T> Stage<List<ClaimingTask.Result<T>>> startClaims(
-            String name, ClaimableUnits units, ClaimingStage.Tasks<T> tasks) {
+    /** Starts a stage whose tasks claim its units under the load cap. */
+    public <T> Stage<Void> startClaims(String name, ClaimableUnits units, ClaimingStage.Tasks<T> tasks) {
         return scheduler.start(new ClaimingStage<>(this, name, units, tasks));
     }
 

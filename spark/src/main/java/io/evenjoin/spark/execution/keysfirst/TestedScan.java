@@ -1,15 +1,15 @@
 package io.evenjoin.spark.execution.keysfirst;
 
-import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
-import io.evenjoin.core.error.CountCheck;
 import io.evenjoin.core.filter.KeysFirstPlan;
-import io.evenjoin.core.filter.PartnerTest;
 import io.evenjoin.core.filter.UnroutedRows;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.round.RowAccounting;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.stream.StreamedRows;
 import io.evenjoin.core.task.Split;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.ledger.MapperOutput;
@@ -19,22 +19,21 @@ import io.evenjoin.spark.execution.side.JoinInput;
 import io.evenjoin.spark.execution.side.JoinInput.Coverage;
 import io.evenjoin.spark.execution.side.Rows;
 import io.evenjoin.spark.execution.side.ScanSplit;
-import io.evenjoin.spark.rows.Iterators;
+import io.evenjoin.spark.execution.split.SplitJoin;
+import io.evenjoin.spark.execution.split.SplitScan;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.shuffle.Shuffle;
 import io.evenjoin.spark.stage.DependentRdd;
 import io.evenjoin.spark.stage.MappedRdd;
-import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
-import org.apache.spark.util.CollectionAccumulator;
 
 /**
  * The two scans of a join that reads its {@link KeysFirst}: of the rows that may have a partner, and of all the others.
@@ -42,17 +41,17 @@ import org.apache.spark.util.CollectionAccumulator;
  */
 final class TestedScan implements RoutedInput {
     private final PartnerSource source;
-    private final MapperOutput<?> output;
+    private final Profile profile;
     private final Both<Boolean> mappersPad;
     private final InputScan whole;
-    private final CollectionAccumulator<Tally> tallies;
+
     private final RDD<TestedRows> tested;
+    private final SplitScan splits;
+    private final InputScan kept;
+    private final RDD<Rows> rejected;
 
-    /** By task. {@link #unrouted} fills it in, before any stage gets the scan of the rejected rows. */
+    /** By task. {@link #reconcile} fills it in, before any stage gets the scan of the rejected rows. */
     private final long[] keptChecksums;
-
-    /** What a scan task has read, after the side's own filter. */
-    private record Tally(int task, long rows, long rejected, long keptChecksum) implements Serializable {}
 
     TestedScan(
             SparkContext spark,
@@ -61,16 +60,17 @@ final class TestedScan implements RoutedInput {
             Both<JoinInput> inputs,
             KeysFirstPlan plan,
             PartnerSource source,
-            MapperOutput<?> output) {
-        this.output = output;
+            MapperOutput<?> output,
+            Profile profile) {
+        this.profile = profile;
         mappersPad = Both.of(side -> plan.tested().on(side) && UnroutedRows.arePaddedByMappers(spec, side));
         this.source = source;
         Both<RDD<BatchSource>> sides = InputScan.sources(inputs, layouts, spec, Coverage.ALL);
         whole = InputScan.of(spark, inputs, layouts, spec, sides);
-        tallies = spark.collectionAccumulator();
+
         keptChecksums = new long[whole.partitions().getNumPartitions()];
         int leftTasks = whole.leftTasks();
-        output.identify(keptChecksums.length, splitIds(inputs, spec));
+
         tested = new DependentRdd<>(
                 InputScan.union(spark, sides),
                 source.shuffles().stream().map(Shuffle::dependency).toList(),
@@ -79,30 +79,46 @@ final class TestedScan implements RoutedInput {
                     return new TestedRows(
                             spec, plan, side, layouts.on(side), rows, source.testFor(side, task, context));
                 });
+        splits = new SplitScan(whole, joins(tested, mappersPad, output), output, splitIds(inputs, spec));
+        kept = splits.toRoute();
+        rejected = rejected(tested, keptChecksums);
     }
 
     @Override
-    public InputScan kept() {
-        CollectionAccumulator<Tally> shipped = tallies;
-        MapperOutput<?> padding = output;
-        RDD<Rows> partitions = new MappedRdd<>(tested, (own, context) -> {
+    public InputScan scan() {
+        return kept;
+    }
+
+    @Override
+    public Profile profile() {
+        return profile;
+    }
+
+    @Override
+    public Optional<RDD<Rows>> leftOut() {
+        return Optional.of(rejected);
+    }
+
+    private static RDD<SplitJoin> joins(RDD<TestedRows> tested, Both<Boolean> mappersPad, MapperOutput<?> output) {
+        return new MappedRdd<>(tested, (own, context) -> {
             TestedRows rows = own.next();
-            Iterator<Batch> batches = Iterators.thenRun(
-                    rows.kept(padding, context),
-                    () -> shipped.add(
-                            new Tally(context.partitionId(), rows.seen(), rows.leftOut(), rows.keptChecksum())));
-            return List.of(new Rows(rows.side(), batches)).iterator();
+            Supplier<StreamedRows> tally = () -> new StreamedRows(
+                    context.partitionId(),
+                    rows.seen(),
+                    Both.of(side -> side == rows.side() ? rows.seen() - rows.leftOut() : 0),
+                    0,
+                    mappersPad.on(rows.side()) ? rows.leftOut() : 0,
+                    rows.keptChecksum());
+            return List.of(new SplitJoin(rows.side(), rows.kept(output, context), tally))
+                    .iterator();
         });
-        return new InputScan(partitions, whole.leftTasks(), whole.knownSizes(), whole.filtered());
     }
 
-    @Override
-    public RDD<Rows> rejected() {
-        long[] shipped = keptChecksums;
+    private static RDD<Rows> rejected(RDD<TestedRows> tested, long[] keptChecksums) {
         RDD<Rows> partitions = new DependentRdd<>(
                 tested,
                 List.of(),
-                (task, rows, context) -> new Rows(rows.side(), rows.rejected(shipped[task], context)));
+                (task, rows, context) -> new Rows(rows.side(), rows.rejected(keptChecksums[task], context)));
         // No stage has this RDD, so Spark would not fix its dependencies before it is serialised.
         partitions.dependencies();
         return partitions;
@@ -132,32 +148,23 @@ final class TestedScan implements RoutedInput {
     }
 
     @Override
-    public void remove() {
+    public void close() {
         source.remove();
     }
 
-    /** Returns what each task of {@link #kept} has left out, once they have all run. */
     @Override
-    public List<UnroutedRows> unrouted() {
-        Map<Integer, Tally> byTask = new TreeMap<>();
-        for (Tally tally : tallies.value()) {
-            PartnerTest.requireSameKeys(
-                    sideOf(tally.task()), tally.equals(byTask.computeIfAbsent(tally.task(), any -> tally)));
-        }
-        CountCheck.require(tested.getNumPartitions() - byTask.size(), "scan tasks did not count their rows");
+    public List<UnroutedRows> reconcile(RowAccounting accounting) {
         List<Volume> sizes = whole.scanned();
         List<UnroutedRows> unrouted = new ArrayList<>();
-        byTask.forEach((task, tally) -> {
-            CountCheck.require(whole.sampledRows(task).orElse(tally.rows()) - tally.rows(), "rows were not tested");
-            keptChecksums[task] = tally.keptChecksum();
+        for (SplitScan.Counted counted : splits.reconcile()) {
+            int task = counted.tally().mapper();
+            long routed = counted.tally().routed().on(counted.side());
+            keptChecksums[task] = counted.tally().tableMatches();
             Split split = new ScanSplit(
                     tested.partitions()[task], sizes.get(task), ExecutorState.preferredHosts(tested, task));
-            UnroutedRows.Padded padded = mappersPad.on(sideOf(task))
-                    ? output.padded(task, sideOf(task), tally.rejected())
-                    : UnroutedRows.Padded.NONE;
-            unrouted.add(
-                    new UnroutedRows(sideOf(task), split, tally.rejected(), tally.rows() - tally.rejected(), padded));
-        });
+            unrouted.add(new UnroutedRows(
+                    counted.side(), split, counted.tally().read() - routed, routed, counted.written()));
+        }
         return unrouted;
     }
 

@@ -38,7 +38,9 @@ public final class MapperOutput<R> implements Serializable {
     private final SinkFactory<R> sinks;
     private final TaskClock clock;
     private final CollectionAccumulator<Written<R>> attempts;
-    private final transient Map<Integer, Written<R>> winners = new TreeMap<>();
+    private final transient SparkContext spark;
+    private final transient FileLedger<R> ledger;
+    private final transient FileLedger<R>.Page<Written<R>> page;
 
     private final transient FinishedSplits earlier;
     private final BitSet writtenEarlier = new BitSet();
@@ -47,28 +49,46 @@ public final class MapperOutput<R> implements Serializable {
     /** Spark serialises a stage anew whenever it submits it again. */
     private volatile boolean isSettled;
 
-    public record Written<R>(int task, Side side, Padded padded, R result) implements Serializable {}
+    record Written<R>(int task, Side side, Padded padded, R result) implements FileLedger.Entry<R>, Serializable {
+        @Override
+        public List<Integer> pieces() {
+            return List.of(task);
+        }
 
-    public MapperOutput(SparkContext spark, SinkFactory<R> sinks, TaskClock clock, FinishedSplits earlier) {
+        @Override
+        public String worker() {
+            return padded.worker();
+        }
+    }
+
+    public MapperOutput(
+            SparkContext spark, SinkFactory<R> sinks, TaskClock clock, FinishedSplits earlier, FileLedger<R> ledger) {
+        this.spark = spark;
+        this.ledger = ledger;
+        page = ledger.newPage();
         this.earlier = earlier;
         this.sinks = sinks;
         this.clock = clock;
         attempts = spark.collectionAccumulator();
     }
 
-    /** Returns the attempts that count, by task. Call it only once all tasks have run, since that settles them. */
-    public Map<Integer, Written<R>> winners() {
-        finished();
-        isSettled = true;
-        return winners;
+    /** The same sinks for the tasks of another stage, none of which an earlier run has finished. */
+    public MapperOutput<R> forNextStage() {
+        return new MapperOutput<>(spark, sinks, clock, FinishedSplits.NONE, ledger);
     }
 
-    /** Returns those of the {@link #winners} that have finished so far. */
-    public Map<Integer, Written<R>> finished() {
-        if (!isSettled) {
-            attempts.value().forEach(attempt -> winners.putIfAbsent(attempt.task(), attempt));
-        }
-        return winners;
+    /** Decides for good which attempts count, once all tasks have run. Returns what those have written. */
+    public List<Padded> settle() {
+        List<Written<R>> winners = finished();
+        isSettled = true;
+        page.settle();
+        return winners.stream().map(Written::padded).toList();
+    }
+
+    /** Returns the attempts that count, of the tasks that have finished so far. */
+    List<Written<R>> finished() {
+        attempts.value().forEach(page::offer);
+        return page.entries();
     }
 
     /**
@@ -88,22 +108,18 @@ public final class MapperOutput<R> implements Serializable {
         return Optional.ofNullable(splitIds.get(task));
     }
 
-    /** What has become of the rows that a task had to write. */
+    /** What has become of the rows that a task had to write, once it is settled. */
     public Padded padded(int task, Side side, long rows) {
         if (writtenEarlier.get(task)) {
             unwritten.on(side).put(task, rows);
             return Padded.byEarlierRun(rows);
         }
-        return winners().containsKey(task) ? winners().get(task).padded() : Padded.NONE;
+        return page.holding(task).map(Written::padded).orElse(Padded.NONE);
     }
 
     /** How many rows {@link #padded} has found to be an earlier run's. */
     long unwrittenRows(Side side) {
         return unwritten.on(side).values().stream().mapToLong(Long::longValue).sum();
-    }
-
-    public List<Padded> written() {
-        return winners().values().stream().map(Written::padded).toList();
     }
 
     public Attempt open(JoinSpec spec, Side side, TaskContext context) {

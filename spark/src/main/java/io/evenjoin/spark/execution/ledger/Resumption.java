@@ -1,7 +1,6 @@
 package io.evenjoin.spark.execution.ledger;
 
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.filter.KeysFirstPlan;
 import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.progress.FinishedKeys;
@@ -9,9 +8,9 @@ import io.evenjoin.core.progress.FinishedSplits;
 import io.evenjoin.core.progress.FinishedWork;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.core.stream.StreamPlan;
 import io.evenjoin.spark.execution.output.JoinOutcome;
 import io.evenjoin.spark.execution.output.WorkRecord;
+import io.evenjoin.spark.execution.plan.JoinPlan;
 import io.evenjoin.spark.settings.Setting;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,8 +48,7 @@ public final class Resumption<R> {
     private final long startNanos;
     private final boolean isLarge;
     private final List<R> unrecorded = new ArrayList<>();
-    private Optional<KeysFirstPlan> keysFirst = Optional.empty();
-    private Optional<StreamPlan> stream = Optional.empty();
+    private JoinPlan plan;
     private Supplier<FinishedSplits> splits = this::earlierSplits;
     private Supplier<FinishedKeys> keys = this::earlierKeys;
     private long recordedNanos;
@@ -117,7 +115,7 @@ public final class Resumption<R> {
         return record.isPresent() && (mode == Mode.ALWAYS || isLarge);
     }
 
-    /** See {@link io.evenjoin.core.round.Stages#recordedSteps}. */
+    /** See {@link io.evenjoin.core.round.Stages.Claims#recordedSteps}. */
     public int steps(long routedRows, int waves) {
         if (!mayRecord()) {
             return 0;
@@ -129,12 +127,9 @@ public final class Resumption<R> {
         return isLong() ? (int) Math.max(1, Math.min(STEPS / waves, files)) : 1;
     }
 
-    public void follow(Optional<KeysFirstPlan> plan) {
-        keysFirst = plan;
-    }
-
-    public void follow(StreamPlan plan) {
-        stream = Optional.of(plan);
+    /** Says under which plan this run works, before it has finished anything. */
+    public void follow(JoinPlan chosen) {
+        plan = chosen;
     }
 
     /** @param all says what these results hold together with the earlier ones. It is asked only for an entry. */
@@ -154,7 +149,7 @@ public final class Resumption<R> {
         long now = System.nanoTime();
         long pause = Math.max(LEAST_PAUSE.toNanos(), (now - startNanos) / TIME_PER_PAUSE);
         if (!unrecorded.isEmpty() && (mode == Mode.ALWAYS || (isLong() && now - recordedNanos >= pause))) {
-            FinishedWork all = new FinishedWork(spec.hash().seed(), keysFirst, stream, splits.get(), keys.get());
+            FinishedWork all = plan.finished(spec.hash().seed(), splits.get(), keys.get());
             record.orElseThrow().add(all, List.copyOf(unrecorded), mode == Mode.ALWAYS);
             unrecorded.clear();
             recordedNanos = now;

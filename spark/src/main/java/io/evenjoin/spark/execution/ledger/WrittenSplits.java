@@ -14,12 +14,13 @@ import java.util.Set;
 public final class WrittenSplits<R> {
     private final MapperOutput<Projected<R>> output;
     private final Resumption<R> resumption;
-    private final Set<Integer> tasks = new HashSet<>();
+    private final FileLedger<Projected<R>> ledger;
     private final Set<Long> ids;
     private RowCounts rows;
     private boolean areAll;
 
-    public WrittenSplits(MapperOutput<Projected<R>> output, Resumption<R> resumption) {
+    public WrittenSplits(MapperOutput<Projected<R>> output, FileLedger<Projected<R>> ledger, Resumption<R> resumption) {
+        this.ledger = ledger;
         this.output = output;
         this.resumption = resumption;
         ids = new HashSet<>(resumption.earlierSplits().ids());
@@ -27,15 +28,14 @@ public final class WrittenSplits<R> {
     }
 
     public void addFinished() {
-        if (!areAll) {
-            output.finished()
-                    .values()
-                    .forEach(task -> output.splitId(task.task())
-                            .filter(id -> !tasks.contains(task.task()))
-                            .ifPresent(id -> {
-                                ids.add(id);
-                                resumption.addSplits(List.of(count(task)), this::finished);
-                            }));
+        if (areAll) {
+            return;
+        }
+        for (MapperOutput.Written<Projected<R>> task : ledger.takeUnrecorded(output.finished().stream()
+                .filter(each -> output.splitId(each.task()).isPresent())
+                .toList())) {
+            ids.add(output.splitId(task.task()).orElseThrow());
+            resumption.addSplits(List.of(count(task)), this::finished);
         }
     }
 
@@ -46,8 +46,7 @@ public final class WrittenSplits<R> {
             requireSame(side.of(earlier.left(), earlier.right()) == output.unwrittenRows(side), "rows in its splits");
         }
         addFinished();
-        List<R> rest = output.winners().values().stream()
-                .filter(task -> !tasks.contains(task.task()))
+        List<R> rest = ledger.takeUnrecorded(output.finished()).stream()
                 .map(this::count)
                 .toList();
         areAll = true;
@@ -66,7 +65,7 @@ public final class WrittenSplits<R> {
 
     private R count(MapperOutput.Written<Projected<R>> task) {
         long padded = (long) task.padded().output().rows();
-        tasks.add(task.task());
+
         rows = rows.plus(RowCounts.ofPadding(padded)
                 .withInput(task.side().of(padded, 0L), task.side().of(0L, padded))
                 .withProjected(task.result().addedRows()));

@@ -3,26 +3,20 @@ package io.evenjoin.spark.execution.profile;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
-import io.evenjoin.core.filter.KeysFirstPlan;
 import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.KeySampler;
 import io.evenjoin.core.profile.Profile;
-import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Tuning;
-import io.evenjoin.core.stream.StreamPlan;
 import io.evenjoin.core.task.ScanTasks;
 import io.evenjoin.core.task.TaskCost;
-import io.evenjoin.spark.execution.keysfirst.KeysFirst;
-import io.evenjoin.spark.execution.round.RoutedTables;
 import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.side.JoinInput;
 import io.evenjoin.spark.execution.side.JoinInput.Coverage;
 import io.evenjoin.spark.execution.side.Measurement;
 import io.evenjoin.spark.execution.side.Rows;
-import io.evenjoin.spark.execution.streamed.StreamedJoin;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
@@ -55,7 +49,7 @@ public final class ProfiledInputs implements AutoCloseable {
     private final FutureTask<JoinSpec> withDictionaries = new FutureTask<>(this::chooseDictionaries);
     private Both<JoinInput> inputs;
     private Optional<ProfileShuffle> profileShuffle = Optional.empty();
-    private Optional<StreamedJoin> streamed = Optional.empty();
+
     private Both<List<Long>> rowsByScanTask = InputScan.NOT_COUNTED;
 
     interface ScanPass<T> extends Serializable {
@@ -156,7 +150,7 @@ public final class ProfiledInputs implements AutoCloseable {
         return InputScan.of(spark, inputs, operands.layouts(), withDictionaries(), Coverage.ALL);
     }
 
-    List<TaskCost> costs(InputScan scan) {
+    public List<TaskCost> costs(InputScan scan) {
         Both<List<TaskCost>> scans = scan.bySide(scan.costs(rowsByScanTask));
         return Stream.of(Side.values())
                 .flatMap(side -> inputs.on(side).isFiltered()
@@ -189,34 +183,9 @@ public final class ProfiledInputs implements AutoCloseable {
                 .dictionaries(operands.layouts().on(side).scanned(), spec.keys().on(side), spec.tuning())));
     }
 
-    public RoutedTables bothSides(JoinSpec withIds) {
-        InputScan scan = scanWithIds();
-        return new RoutedTables(spark, runner, withIds, operands, scan, costs(scan), null);
-    }
-
-    /** @param mode the value of the setting */
-    public Optional<KeysFirst> keysFirst(String mode, Profile profile) {
-
-        return KeysFirst.plan(spark, runner, mode, withDictionaries(), profile, operands, inputs);
-    }
-
-    public KeysFirst keysFirst(KeysFirstPlan plan) {
-        return KeysFirst.of(spark, runner, withDictionaries(), operands, inputs, plan);
-    }
-
-    /** Runs no stage. See {@link StreamedJoin.Choice#of}. */
-    public Optional<StreamedJoin.Choice> toStream(String mode, Profile profile, int workers) {
-        return StreamedJoin.Choice.of(spark, mode, spec, profile, inputs, workers);
-    }
-
-    public Optional<StreamedJoin.Choice> toStream(StreamPlan plan, Profile profile, int workers) {
-        return StreamedJoin.Choice.of(spark, plan, spec, profile, inputs, workers);
-    }
-
-    /** Builds the table, which lasts until these inputs are closed. Returns nothing if the join must be shuffled after all. */
-    public Optional<StreamedJoin> build(StreamedJoin.Choice choice, CopyPolicy copying) {
-        streamed = Optional.of(new StreamedJoin(spark, runner, withDictionaries(), operands, inputs, choice, copying));
-        return streamed.filter(StreamedJoin::build);
+    /** The inputs, with its copy in place of a side that Spark computes, once that has been profiled. */
+    public Both<JoinInput> inputs() {
+        return inputs;
     }
 
     public Planner planner(Profile profile) {
@@ -235,6 +204,5 @@ public final class ProfiledInputs implements AutoCloseable {
     @Override
     public void close() {
         profileShuffle.ifPresent(ProfileShuffle::remove);
-        streamed.ifPresent(StreamedJoin::close);
     }
 }

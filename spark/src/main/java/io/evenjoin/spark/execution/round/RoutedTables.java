@@ -1,6 +1,5 @@
 package io.evenjoin.spark.execution.round;
 
-import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.round.Stages.Source;
 import io.evenjoin.core.round.TwoPassRouting;
 import io.evenjoin.core.shuffle.Frame;
@@ -8,7 +7,6 @@ import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.TaskCost;
-import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.side.Rows;
 import io.evenjoin.spark.execution.task.SourceReader;
 import io.evenjoin.spark.execution.task.TaskWork;
@@ -26,7 +24,6 @@ import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageProgress;
 import io.evenjoin.spark.stage.StageRunner;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
@@ -44,50 +41,20 @@ public final class RoutedTables implements AutoCloseable {
     private final StageRunner runner;
     private final JoinSpec spec;
     private final Operands operands;
-    private final InputScan scan;
-    private final List<TaskCost> scanCosts;
-    private final RDD<Rows> unrouted;
-    private final Optional<RoutedInput> tested;
+    private final RoutedInput input;
     private final Exchange exchange;
     private RoundShuffles shuffles = RoundShuffles.NONE;
     private BucketCache bucketCache;
     private MatchStore matchStore;
     private long refetchedByEarlierWaves;
 
-    /** @param unrouted the rows that keys first has left out, or null */
-    public RoutedTables(
-            SparkContext spark,
-            StageRunner runner,
-            JoinSpec spec,
-            Operands operands,
-            InputScan scan,
-            List<TaskCost> scanCosts,
-            RDD<Rows> unrouted) {
-        this(spark, runner, spec, operands, scan, scanCosts, unrouted, Optional.empty());
-    }
-
-    /** Tables of which only the rows that may have a partner are routed. */
-    public RoutedTables(SparkContext spark, StageRunner runner, JoinSpec spec, Operands operands, RoutedInput scan) {
-        this(spark, runner, spec, operands, scan.kept(), scan.costs(), scan.rejected(), Optional.of(scan));
-    }
-
-    private RoutedTables(
-            SparkContext spark,
-            StageRunner runner,
-            JoinSpec spec,
-            Operands operands,
-            InputScan scan,
-            List<TaskCost> scanCosts,
-            RDD<Rows> unrouted,
-            Optional<RoutedInput> tested) {
-        this.tested = tested;
-        this.unrouted = unrouted;
-        this.spark = spark;
+    /** @param spec has the dictionaries */
+    public RoutedTables(StageRunner runner, JoinSpec spec, Operands operands, RoutedInput input) {
         this.runner = runner;
         this.spec = spec;
         this.operands = operands;
-        this.scan = scan;
-        this.scanCosts = scanCosts;
+        this.input = input;
+        spark = runner.spark();
         exchange = Exchange.of(runner);
         bucketCache = BucketCache.of(spark, spec);
         matchStore = MatchStore.of(spark);
@@ -104,13 +71,12 @@ public final class RoutedTables implements AutoCloseable {
             removeShuffles();
             counts = routeScan(routes);
         }
-        counts.scanned(scan.scanned());
+        counts.scanned(input.scan().scanned());
         return counts;
     }
 
-    /** Returns the rows that {@link #routeInput} has left out because they have no partner. */
-    public List<UnroutedRows> withoutPartner() {
-        return tested.map(RoutedInput::unrouted).orElse(List.of());
+    public RoutedInput input() {
+        return input;
     }
 
     private ShuffleCounts routeScan(Routes routes) {
@@ -118,11 +84,11 @@ public final class RoutedTables implements AutoCloseable {
         return route(
                 routes,
                 new MappedRdd<>(
-                        scan.partitions(),
+                        input.scan().partitions(),
                         (rows, context) -> List.of(List.of(rows.next())).iterator()),
                 inGroups
-                        ? TwoPassRouting.onHostsOfGroups(scanCosts, LiveWorkers.hosts(spark), spec.tuning())
-                        : scanCosts);
+                        ? TwoPassRouting.onHostsOfGroups(input.costs(), LiveWorkers.hosts(spark), spec.tuning())
+                        : input.costs());
     }
 
     ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
@@ -160,7 +126,7 @@ public final class RoutedTables implements AutoCloseable {
 
     /** Returns an RDD with one partition for each list of work. Spark makes lost blocks again for it. */
     <T> RDD<T> tasks(List<List<T>> work) {
-        Stream<Shuffle> read = Stream.concat(tested.stream().flatMap(rows -> rows.shuffles().stream()), shuffles.all());
+        Stream<Shuffle> read = Stream.concat(input.shuffles().stream(), shuffles.all());
         return new ListRdd<>(spark, read.map(Shuffle::dependency).toList(), work);
     }
 
@@ -183,7 +149,7 @@ public final class RoutedTables implements AutoCloseable {
                 spark.longAccumulator(StageProgress.PAIRS_TRIED),
                 runner.clock(),
                 runner.settings(),
-                unrouted);
+                input.leftOut().orElse(null));
     }
 
     /** Frees the disks for the next wave. Nothing that it stores has the name of something that is being removed. */
@@ -201,7 +167,7 @@ public final class RoutedTables implements AutoCloseable {
         bucketCache.removeAll();
         removeKeptMatches();
         removeShuffles();
-        tested.ifPresent(RoutedInput::remove);
+        input.close();
     }
 
     private void removeShuffles() {

@@ -9,6 +9,8 @@ import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.task.ClaimableUnits;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.WorkUnit;
+import io.evenjoin.spark.execution.ledger.FileLedger;
+import io.evenjoin.spark.execution.ledger.FileLedger.Joined;
 import io.evenjoin.spark.execution.output.DiscardSink;
 import io.evenjoin.spark.execution.output.SinkFactory;
 import io.evenjoin.spark.execution.task.SinkOutput;
@@ -33,14 +35,14 @@ import org.apache.spark.rdd.RDD;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the stages of core's rounds as Spark jobs, and keeps the results of the attempts that won. */
-public final class SparkStages<R extends Serializable> implements Stages {
+/** Runs the stages of core's rounds as Spark jobs, and enters the attempts that won in the ledger. */
+public final class SparkStages<R extends Serializable> implements Stages, Stages.Claims {
     private static final Logger LOG = LoggerFactory.getLogger(SparkStages.class);
 
     private final StageRunner runner;
     private final RoutedTables tables;
     private final Setup<R> setup;
-    private final List<R> taskResults = new ArrayList<>();
+
     private long shuffledBytes;
     private Optional<KeyListener<R>> keyListener = Optional.empty();
 
@@ -56,6 +58,7 @@ public final class SparkStages<R extends Serializable> implements Stages {
      */
     public record Setup<R>(
             TaskOutput<R> taskOutput,
+            FileLedger<R> ledger,
             DoubleConsumer expectedPairs,
             Supplier<List<HotKey>> hotKeys,
             long reportedMatchBytes,
@@ -63,10 +66,10 @@ public final class SparkStages<R extends Serializable> implements Stages {
 
     /** Follows the stage "join 1" while it runs. */
     public interface KeyListener<R> {
-        /** See {@link Stages#recordedSteps}. */
+        /** See {@link Stages.Claims#recordedSteps}. */
         int steps();
 
-        void won(KeyTracker tracker, Claimed attempt, R result);
+        void won(KeyTracker tracker, Claimed attempt, FileLedger.Entry<R> files);
     }
 
     public SparkStages(StageRunner runner, RoutedTables tables, Setup<R> setup) {
@@ -97,22 +100,15 @@ public final class SparkStages<R extends Serializable> implements Stages {
 
     @Override
     public List<Finished> join(String stage, List<Task> tasks) {
-        if (stage.startsWith("join")) {
-            logTiles(tasks);
-        }
-        return run(stage, tasks, setup.taskOutput(), taskResults::add);
+        return run(stage, tasks, setup.taskOutput(), setup.ledger());
     }
 
     @Override
-    public boolean takesClaims() {
-        return runner.takesClaims()
+    public Optional<Claims> claims() {
+        boolean takesClaims = runner.takesClaims()
                 && setup.taskOutput().mayRepack()
                 && !tables.spec().tuning().fixedOrder();
-    }
-
-    @Override
-    public List<Claimed> joinByClaims(String stage, ClaimableUnits units) {
-        return runClaims(stage, units, winner -> {});
+        return takesClaims ? Optional.of(this) : Optional.empty();
     }
 
     public void tell(KeyListener<R> listener) {
@@ -125,23 +121,7 @@ public final class SparkStages<R extends Serializable> implements Stages {
     }
 
     @Override
-    public List<Claimed> joinByClaims(String stage, ClaimableUnits units, KeyTracker tracker) {
-        return runClaims(
-                stage,
-                units,
-                winner -> keyListener
-                        .orElseThrow()
-                        .won(tracker, claimed(winner), winner.value().result()));
-    }
-
-    private Claimed claimed(ClaimingTask.Result<Attempt<R>> winner) {
-        return new Claimed(winner.units(), winner.value().finished());
-    }
-
-    private List<Claimed> runClaims(String stage, ClaimableUnits units, Consumer<ClaimingTask.Result<Attempt<R>>> won) {
-        if (stage.startsWith("join")) {
-            logTiles(units.units());
-        }
+    public List<Claimed> join(String stage, ClaimableUnits units, Optional<KeyTracker> tracker) {
         ClaimingTask<Attempt<R>> joining = setup.taskOutput().claiming(tables.work());
         long maxBytes = reportedBytesOfEach(units.units());
         MatchStore store = tables.matchStore();
@@ -150,22 +130,30 @@ public final class SparkStages<R extends Serializable> implements Stages {
             return new ClaimingTask.Result<>(
                     ended.units(), ended.value().map(outcome -> store.keepAbove(maxBytes, outcome)));
         };
-        var winners = runner.startClaims(
+        FileLedger<R>.Page<Joined<R>> page = setup.ledger().newPage();
+        List<Claimed> winners = new ArrayList<>();
+        Consumer<ClaimingTask.Result<Attempt<R>>> won = winner -> {
+            Claimed claimed = new Claimed(winner.units(), winner.value().finished());
+            winners.add(claimed);
+            Joined<R> files = enter(page, winner.units(), winner.value());
+            tracker.ifPresent(keys -> keyListener.orElseThrow().won(keys, claimed, files));
+        };
+        runner.startClaims(
                         stage,
                         units,
                         new ClaimingStage.Tasks<>(
                                 tables::tasks, task, tables.spec().tuning().cores(), won))
                 .await();
-        winners.forEach(winner -> count(winner.value(), setup.taskOutput(), taskResults::add));
-        return winners.stream().map(this::claimed).toList();
+        page.settle();
+        return winners;
     }
 
     @Override
     public List<Finished> estimate(List<Task> tasks) {
-        return run("estimate", tasks, new SinkOutput<>(DiscardSink.FACTORY), discarded -> {});
+        return run("estimate", tasks, new SinkOutput<>(DiscardSink.FACTORY), new FileLedger<>(discarded -> {}));
     }
 
-    private <T> List<Finished> run(String stage, List<Task> tasks, TaskOutput<T> output, Consumer<T> results) {
+    private <T> List<Finished> run(String stage, List<Task> tasks, TaskOutput<T> output, FileLedger<T> ledger) {
         MappedRdd<?, Attempt<T>> attempts =
                 output.attempts(tables.tasks(tasks.stream().map(Task::units).toList()), tables.work());
         // After a worker is lost, skip the tasks that have not run, and let the round repack their units for all cores.
@@ -179,7 +167,13 @@ public final class SparkStages<R extends Serializable> implements Stages {
                         tasks.stream().map(Task::cost).toList(),
                         repacks)
                 .await();
-        winners.stream().flatMap(Optional::stream).forEach(winner -> count(winner, output, results));
+        FileLedger<T>.Page<Joined<T>> page = ledger.newPage();
+        for (int task = 0; task < winners.size(); task++) {
+            if (winners.get(task).isPresent()) {
+                enter(page, List.of(task), winners.get(task).get());
+            }
+        }
+        page.settle();
         advanced = winners.stream().anyMatch(Optional::isPresent);
         return winners.stream()
                 .map(winner -> winner.map(Attempt::finished).orElse(Finished.NOTHING))
@@ -193,10 +187,11 @@ public final class SparkStages<R extends Serializable> implements Stages {
         return gathered;
     }
 
-    private <T> void count(Attempt<T> winner, TaskOutput<T> output, Consumer<T> results) {
-        output.count(winner);
-        results.accept(winner.result());
+    private <T> Joined<T> enter(FileLedger<T>.Page<Joined<T>> page, List<Integer> pieces, Attempt<T> winner) {
+        Joined<T> files = new Joined<>(pieces, winner.finished().worker(), winner.result());
+        page.offer(files);
         shuffledBytes += winner.fetchedBytes();
+        return files;
     }
 
     /** Gives each unit that reports matches an equal part of what the driver takes. Any that has more keeps them all. */
@@ -221,16 +216,13 @@ public final class SparkStages<R extends Serializable> implements Stages {
         return tables;
     }
 
-    public List<R> taskResults() {
-        return taskResults;
-    }
-
     public long shuffledBytes() {
         return shuffledBytes;
     }
 
     /** Logs counts only, because the values of keys may be sensitive. */
-    private void logTiles(List<Task> tasks) {
+    @Override
+    public void planned(List<Task> tasks) {
         int round = tables.rounds();
         List<KeyPath> paths = setup.hotKeys().get().stream()
                 .filter(key -> key.round() == round)

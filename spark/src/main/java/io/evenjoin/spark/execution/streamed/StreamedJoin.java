@@ -4,11 +4,8 @@ import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
-import io.evenjoin.core.error.CountCheck;
-import io.evenjoin.core.filter.PartnerTest;
-import io.evenjoin.core.filter.UnroutedRows.Padded;
+import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.profile.Profile;
-import io.evenjoin.core.report.KeysFirstReport;
 import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.round.RowAccounting;
 import io.evenjoin.core.spec.JoinSpec;
@@ -17,17 +14,15 @@ import io.evenjoin.core.stream.LoadedSplit;
 import io.evenjoin.core.stream.PartnerCounts;
 import io.evenjoin.core.stream.StreamLoads;
 import io.evenjoin.core.stream.StreamPlan;
-import io.evenjoin.core.stream.StreamPlanner;
-import io.evenjoin.core.stream.StreamedRows;
 import io.evenjoin.core.stream.UnpairedTableRows;
 import io.evenjoin.core.task.TaskCost;
-import io.evenjoin.spark.execution.keysfirst.KeysFirst;
 import io.evenjoin.spark.execution.ledger.MapperOutput;
-import io.evenjoin.spark.execution.round.RoutedTables;
+import io.evenjoin.spark.execution.plan.JoinPlan;
+import io.evenjoin.spark.execution.round.RoutedInput;
 import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.side.JoinInput;
 import io.evenjoin.spark.execution.side.JoinInput.Coverage;
-import io.evenjoin.spark.execution.side.SideCopy;
+import io.evenjoin.spark.execution.split.SplitScan;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.stage.MappedRdd;
@@ -35,13 +30,10 @@ import io.evenjoin.spark.stage.Scheduler;
 import io.evenjoin.spark.stage.StageRunner;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.spark.SparkContext;
@@ -58,7 +50,7 @@ import org.slf4j.LoggerFactory;
  *                       +--> the ordinary shuffle, if the table does not fit or the load would be uneven
  * </pre>
  */
-public final class StreamedJoin implements AutoCloseable {
+public final class StreamedJoin implements RoutedInput {
     private static final Logger LOG = LoggerFactory.getLogger(StreamedJoin.class);
 
     private final SparkContext spark;
@@ -66,7 +58,8 @@ public final class StreamedJoin implements AutoCloseable {
     private final JoinSpec spec;
     private final Operands operands;
     private final Both<JoinInput> inputs;
-    private final Choice choice;
+    private final JoinPlan.Streamed choice;
+    private final MapperOutput<?> output;
     private final CopyPolicy copying;
     private final Side streamed;
     private final InputScan builtSide;
@@ -77,72 +70,29 @@ public final class StreamedJoin implements AutoCloseable {
 
     // Set by build.
     private StreamedScan scan;
-    private List<TaskCost> costs;
+    private final List<TaskCost> costs = new ArrayList<>();
+    private SplitScan splits;
+    private InputScan toRoute;
 
-    /** @param routed the profile of the rows that the plan routes */
-    public record Choice(StreamPlan plan, Profile routed, int workers) {
-        /**
-         * Runs no stage. Both sides must be ones that evenjoin reads itself, or has copied.
-         *
-         * @param mode the value of the setting
-         */
-        public static Optional<Choice> of(
-                SparkContext spark, String mode, JoinSpec spec, Profile profile, Both<JoinInput> inputs, int workers) {
-            if (mode.equals("never")) {
-                return Optional.empty();
-            }
-            return KeysFirst.planner(spark, spec, profile, inputs).flatMap(shuffle -> {
-                StreamPlanner planner = new StreamPlanner(spec, profile, shuffle.inputs(), workers);
-                return (mode.equals("auto")
-                                ? planner.best(shuffle)
-                                : planner.forced(Side.valueOf(mode.toUpperCase(Locale.ROOT))))
-                        .filter(plan -> isCheapToReadAgain(inputs.on(plan.built())))
-                        .map(plan -> new Choice(plan, planner.routed(plan), workers));
-            });
-        }
-
-        /** The choice of an earlier run. */
-        public static Optional<Choice> of(
-                SparkContext spark,
-                StreamPlan plan,
-                JoinSpec spec,
-                Profile profile,
-                Both<JoinInput> inputs,
-                int workers) {
-            return KeysFirst.planner(spark, spec, profile, inputs)
-                    .map(shuffle -> new Choice(
-                            plan, new StreamPlanner(spec, profile, shuffle.inputs(), workers).routed(plan), workers));
-        }
-
-        private static boolean isCheapToReadAgain(JoinInput side) {
-            return !side.readsShuffle() || side instanceof SideCopy;
-        }
-
-        public KeysFirstReport forecast(Profile all) {
-            return plan.report(
-                    Both.of(side -> all.rows().on(side) - routed.rows().on(side)));
-        }
-    }
-
-    /** @param spec has the dictionaries */
-    public StreamedJoin(
-            SparkContext spark,
+    private StreamedJoin(
             StageRunner runner,
             JoinSpec spec,
             Operands operands,
             Both<JoinInput> inputs,
-            Choice choice,
+            JoinPlan.Streamed choice,
+            MapperOutput<?> output,
             CopyPolicy ofSinks) {
-        this.spark = spark;
+        spark = runner.spark();
+        this.output = output;
         this.runner = runner;
         this.spec = spec;
         this.operands = operands;
         this.inputs = inputs;
         this.choice = choice;
-        streamed = choice.plan().streamed();
+        streamed = choice.stream().streamed();
         int fewestSplits = choice.workers() == 1 ? 1 : StreamLoads.MIN_SPLITS_PER_WORKER * choice.workers();
         boolean mayPay =
-                ofSinks.mode() == CopyPolicy.Mode.ALWAYS || choice.plan().keepsEveryRow(spec.type());
+                ofSinks.mode() == CopyPolicy.Mode.ALWAYS || choice.stream().keepsEveryRow(spec.type());
         copying = mayPay && !inputs.on(streamed).isFiltered() ? ofSinks : CopyPolicy.NEVER;
         int tasks = inputs.on(streamed)
                 .sizesByPartition(spec.tuning())
@@ -150,16 +100,40 @@ public final class StreamedJoin implements AutoCloseable {
                 .orElse(0);
         Tuning ofScan = spec.tuning()
                 .withCores(Math.max(fewestSplits, spec.tuning().cores()))
-                .withScannedPerRouted(choice.plan()
+                .withScannedPerRouted(choice.stream()
                         .scannedPerRouted(spec.type(), tasks / spec.tuning().cores()));
         scanSpec = spec.with(copying.allows(streamed) ? ofScan.withWholeRowGroups() : ofScan);
         Side built = streamed.other();
         builtSide = InputScan.of(built, inputs.on(built), operands.layouts().on(built), spec);
-        tables = ExecutorTables.of(spec, choice.plan(), builtSide.partitions());
+        tables = ExecutorTables.of(spec, choice.stream(), builtSide.partitions());
     }
 
-    /** Runs the stages before the routing. Returns false, and frees the table, if both sides must be shuffled after all. */
-    public boolean build() {
+    /**
+     * Runs the stages before the routing. Returns nothing, and frees the table, if both sides must be shuffled after all.
+     *
+     * @param spec has the dictionaries
+     */
+    public static Optional<RoutedInput> open(
+            StageRunner runner,
+            JoinSpec spec,
+            Operands operands,
+            Both<JoinInput> inputs,
+            JoinPlan.Streamed plan,
+            MapperOutput<?> output,
+            CopyPolicy ofSinks) {
+        StreamedJoin join = new StreamedJoin(runner, spec, operands, inputs, plan, output, ofSinks);
+        boolean isBuilt = false;
+        try {
+            isBuilt = join.build();
+            return isBuilt ? Optional.of(join) : Optional.empty();
+        } finally {
+            if (!isBuilt) {
+                join.close();
+            }
+        }
+    }
+
+    private boolean build() {
         long estimate =
                 LoadedSplit.estimateHeldBytes(TaskCost.sum(builtSide.costs()).volume());
         OptionalLong room = Scheduler.of(spark).tables().reserveWithMargin(this, estimate, plan().maxTableBytes());
@@ -167,68 +141,80 @@ public final class StreamedJoin implements AutoCloseable {
             return giveUp("may not fit beside those of other joins");
         }
         List<LoadedSplit> found = runner.collect("build", tables.loading(room.getAsLong()), builtSide.costs());
-        if (found.stream().anyMatch(Objects::isNull) || !LoadedSplit.fit(found, choice.plan())) {
+        if (found.stream().anyMatch(Objects::isNull) || !LoadedSplit.fit(found, choice.stream())) {
             return giveUp("does not fit in an executor's memory");
         }
         if (!reserve(found.stream().mapToLong(LoadedSplit::heldBytes).sum())) {
             return giveUp("does not fit beside those of other joins");
         }
         scan = StreamedScan.of(spark, operands, tables, found);
-        costs = new StreamLoads(
+        Optional<List<TaskCost>> ofSplits = new StreamLoads(
                         spec,
                         streamed,
                         scanOf(operands.layouts().on(streamed)).costs(),
                         inputs.on(streamed).isFiltered())
-                .costs(choice.workers(), found, this::countPartners)
-                .orElse(null);
-        return costs != null || giveUp("would make the load uneven");
+                .costs(choice.workers(), found, this::countPartners);
+        if (ofSplits.isEmpty()) {
+            return giveUp("would make the load uneven");
+        }
+        costs.addAll(ofSplits.get());
+        costs.addAll(StageRunner.equalCosts(tableMappers()));
+        splits = splitScan();
+        toRoute = splits.toRoute();
+        return true;
     }
 
-    public StreamPlan plan() {
-        return choice.plan();
+    @Override
+    public InputScan scan() {
+        return toRoute;
     }
 
-    public KeysFirst.Routed routed(MapperOutput<?> output) {
+    @Override
+    public List<TaskCost> costs() {
+        return costs;
+    }
+
+    @Override
+    public Profile profile() {
+        return choice.routed();
+    }
+
+    private StreamPlan plan() {
+        return choice.stream();
+    }
+
+    private SplitScan splitScan() {
         InputScan all = scanOf(operands.layouts().on(streamed));
-        RDD<BatchSource> splits = InputScan.sources(
+        RDD<BatchSource> sources = InputScan.sources(
                 streamed, inputs.on(streamed), operands.layouts().on(streamed), scanSpec, Coverage.ALL);
         List<Long> ids = inputs.on(streamed).splitIds(scanSpec.tuning());
-        output.identify(
-                costs.size(), IntStream.range(0, ids.size()).boxed().collect(Collectors.toMap(task -> task, ids::get)));
-        InputScan toRoute = new InputScan(
-                scan.toRoute(
+        return new SplitScan(
+                all,
+                scan.splits(
                         spark,
-                        copying.allows(streamed) ? copyable(splits, copying, all.scanned()) : splits,
+                        copying.allows(streamed) ? copyable(sources, copying, all.scanned()) : sources,
                         tableMappers(),
                         output),
-                all.leftTasks(),
-                all.knownSizes(),
-                all.filtered());
-        List<TaskCost> ofMappers = new ArrayList<>(costs);
-        ofMappers.addAll(StageRunner.equalCosts(tableMappers()));
-        return new KeysFirst.Routed(
-                new RoutedTables(spark, runner, spec, operands, toRoute, ofMappers, null), choice.routed());
+                output,
+                IntStream.range(0, ids.size()).boxed().collect(Collectors.toMap(task -> task, ids::get)));
     }
 
-    /** Counts what the mappers have read and written. Call it once they have all run. */
-    public void account(MapperOutput<?> output, RowAccounting accounting) {
-        SortedMap<Integer, StreamedRows> byMapper = new TreeMap<>();
-        for (StreamedRows rows : scan.counts().value()) {
-            PartnerTest.requireSameKeys(streamed, rows.equals(byMapper.computeIfAbsent(rows.mapper(), any -> rows)));
-        }
-        CountCheck.require(costs.size() + tableMappers() - byMapper.size(), "mappers did not count their rows");
-        InputScan all = scanOf(operands.layouts().on(streamed));
-        byMapper.headMap(costs.size())
-                .forEach((mapper, rows) -> CountCheck.require(
-                        all.sampledRows(mapper).orElse(rows.read()) - rows.read(), "rows were not streamed"));
-        List<Padded> written = byMapper.values().stream()
-                .map(rows -> output.padded(rows.mapper(), streamed, rows.pairs() + rows.unpaired()))
-                .toList();
-        accounting.streamed(streamed, LoadedSplit.total(scan.found()), byMapper.values(), written);
+    /** A streamed join has one wave, and counts all its unrouted rows itself. */
+    @Override
+    public List<UnroutedRows> reconcile(RowAccounting accounting) {
+        List<SplitScan.Counted> mappers = splits.reconcile();
+        accounting.streamed(
+                streamed,
+                LoadedSplit.total(scan.found()),
+                mappers.stream().map(SplitScan.Counted::tally).toList(),
+                mappers.stream().map(SplitScan.Counted::written).toList());
+        return List.of();
     }
 
     /** Runs the stage that emits the table's unpaired rows, if there are any. */
-    public void padTable(MapperOutput<?> output, RowAccounting accounting) {
+    @Override
+    public void finish(RowAccounting accounting) {
+        MapperOutput<?> ofTable = output.forNextStage();
         List<UnpairedTableRows> bySplit = UnpairedTableRows.of(
                 spec.type().unpaired(streamed.other()),
                 scan.found(),
@@ -236,10 +222,10 @@ public final class StreamedJoin implements AutoCloseable {
         if (!bySplit.isEmpty()) {
             List<TaskCost> ofTasks =
                     bySplit.stream().map(UnpairedTableRows::cost).toList();
-            runner.startEvenly("pad table", scan.padding(spark, bySplit, output), ofTasks, /* skipsAfterLoss= */ false)
+            runner.startEvenly("pad table", scan.padding(spark, bySplit, ofTable), ofTasks, /* skipsAfterLoss= */ false)
                     .await();
         }
-        accounting.paddedTable(bySplit, output.written());
+        accounting.paddedTable(bySplit, ofTable.settle());
     }
 
     /** Frees the executors' memory, in the background. */
@@ -281,7 +267,6 @@ public final class StreamedJoin implements AutoCloseable {
 
     private boolean giveUp(String reason) {
         LOG.info("Shuffling both sides, since a table of the {} side {}", streamed.other(), reason);
-        close();
         return false;
     }
 }

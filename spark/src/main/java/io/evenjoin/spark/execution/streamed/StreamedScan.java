@@ -1,5 +1,6 @@
 package io.evenjoin.spark.execution.streamed;
 
+import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
@@ -15,6 +16,7 @@ import io.evenjoin.core.stream.UnpairedTableRows;
 import io.evenjoin.spark.execution.ledger.MapperOutput;
 import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.side.Rows;
+import io.evenjoin.spark.execution.split.SplitJoin;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.shim.TaskKill;
@@ -22,27 +24,22 @@ import io.evenjoin.spark.stage.DependentRdd;
 import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.io.Serializable;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
-import org.apache.spark.util.CollectionAccumulator;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The tasks of a streamed join whose table has been built. It is sent to them whole. */
 record StreamedScan(
-        JoinSpec spec,
-        Operands operands,
-        ExecutorTables tables,
-        List<LoadedSplit> found,
-        CollectionAccumulator<StreamedRows> counts,
-        MatchUnion matches)
+        JoinSpec spec, Operands operands, ExecutorTables tables, List<LoadedSplit> found, MatchUnion matches)
         implements Serializable {
     static StreamedScan of(SparkContext spark, Operands operands, ExecutorTables tables, List<LoadedSplit> found) {
         MatchUnion matches = new MatchUnion();
         spark.register(matches);
-        return new StreamedScan(tables.spec(), operands, tables, found, spark.collectionAccumulator(), matches);
+        return new StreamedScan(tables.spec(), operands, tables, found, matches);
     }
 
     /** @param key the streamed side's, as its columns lie in the scan's batches */
@@ -53,8 +50,8 @@ record StreamedScan(
                 (split, rows, context) -> PartnerCounts.of(spec, tables.whole(found, context), key, rows.batches()));
     }
 
-    /** Returns the rows to route: first those of each streamed split, and then equal shares of the table's. */
-    RDD<Rows> toRoute(SparkContext spark, RDD<BatchSource> splits, int shares, MapperOutput<?> output) {
+    /** Returns the mappers: first one for each streamed split, and then some that route equal shares of the table. */
+    RDD<SplitJoin> splits(SparkContext spark, RDD<BatchSource> splits, int shares, MapperOutput<?> output) {
         RDD<Integer> numbers = new ListRdd<>(
                 spark,
                 tables.shuffles(),
@@ -70,25 +67,27 @@ record StreamedScan(
                                         .iterator())));
     }
 
-    private Rows join(BatchSource source, MapperOutput<?> output, TaskContext context) {
+    private SplitJoin join(BatchSource source, MapperOutput<?> output, TaskContext context) {
         StreamPlan plan = tables.plan();
         StreamedSplit split = new StreamedSplit(spec, plan, operands, tables.whole(found, context));
         MapperOutput<?>.Attempt sink = output.open(spec, plan.streamed(), context);
-        return new Rows(plan.streamed(), Iterators.thenRun(split.join(source, sink::accept, context), () -> {
-            sink.finish();
+        Iterator<Batch> toRoute = Iterators.thenRun(split.join(source, sink::accept, context), sink::finish);
+        return new SplitJoin(plan.streamed(), toRoute, () -> {
             RoaringBitmap matched = split.tableMatches();
             matches.add(matched);
-            counts.add(split.counts(context.partitionId(), matched.getLongCardinality()));
-        }));
+            return split.counts(context.partitionId(), matched.getLongCardinality());
+        });
     }
 
-    private Rows share(int share, int shares, TaskContext context) {
+    private SplitJoin share(int share, int shares, TaskContext context) {
         Side built = tables.plan().built();
         SharedTable table = tables.whole(found, context);
         RoaringBitmap routed = table.routedRows(share, shares);
         matches.add(UnpairedTableRows.matchesForRouted(spec.type().unpaired(built), routed));
-        counts.add(StreamedRows.ofTable(context.partitionId(), built, routed.getLongCardinality()));
-        return new Rows(built, new TableGatherer(table).batches(routed));
+        return new SplitJoin(
+                built,
+                new TableGatherer(table).batches(routed),
+                () -> StreamedRows.ofTable(context.partitionId(), built, routed.getLongCardinality()));
     }
 
     /** Returns tasks that each emit some unpaired rows of the table, and have the number of their split as a value. */

@@ -1,7 +1,5 @@
 package io.evenjoin.spark.execution.task;
 
-import io.evenjoin.core.batch.Volume;
-import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.spark.execution.output.SinkFactory;
 import io.evenjoin.spark.execution.task.TaskOutput.Attempt;
@@ -22,11 +20,10 @@ public final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
     private final ProjectionPlan projection;
     private final SinkFactory<R> sinks;
     private final boolean mayRepack;
-    private final WorkerLoads loads;
+
     private int earlierTasks;
 
-    public ProjectedOutput(ProjectionPlan projection, SinkFactory<R> sinks, boolean mayRepack, WorkerLoads loads) {
-        this.loads = loads;
+    public ProjectedOutput(ProjectionPlan projection, SinkFactory<R> sinks, boolean mayRepack) {
         this.mayRepack = mayRepack;
         this.projection = projection;
         this.sinks = sinks;
@@ -52,16 +49,6 @@ public final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
     @Override
     public boolean mayRepack() {
         return mayRepack;
-    }
-
-    /** A worker's output is what its sinks were given, after lookups and filters. */
-    @Override
-    public void count(Attempt<Projected<R>> winner) {
-        count(winner.finished().worker(), winner.result());
-    }
-
-    public void count(String worker, Projected<R> task) {
-        loads.addOutput(worker, new Volume((double) task.addedRows(), task.addedBytes()));
     }
 
     /** Puts the projection in front of each sink, within the sink's memory. */

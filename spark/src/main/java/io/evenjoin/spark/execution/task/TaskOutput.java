@@ -30,9 +30,6 @@ public interface TaskOutput<R> {
         throw new UnsupportedOperationException("This output needs a fixed list of units for each task");
     }
 
-    /** Called on the driver for each attempt that won, before the next stage is planned. */
-    default void count(Attempt<R> winner) {}
-
     /** What a successful task attempt reports to the driver. */
     record Attempt<R>(Finished finished, R result, long fetchedBytes) implements Serializable {
         public Attempt<R> map(UnaryOperator<TileOutcome> change) {

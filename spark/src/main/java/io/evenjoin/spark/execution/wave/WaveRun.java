@@ -4,7 +4,6 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.plan.Planner;
-import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.progress.FinishedKeys;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.round.KeyTracker;
@@ -12,16 +11,15 @@ import io.evenjoin.core.round.Rounds;
 import io.evenjoin.core.round.RowAccounting;
 import io.evenjoin.core.round.Stages;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.spark.execution.ledger.FileLedger;
 import io.evenjoin.spark.execution.ledger.MapperOutput;
 import io.evenjoin.spark.execution.ledger.Resumption;
 import io.evenjoin.spark.execution.ledger.WrittenSplits;
+import io.evenjoin.spark.execution.round.RoutedInput;
 import io.evenjoin.spark.execution.round.SparkStages;
 import io.evenjoin.spark.projection.ProjectionPlan.Projected;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -39,8 +37,8 @@ public final class WaveRun<R> implements SparkStages.KeyListener<Projected<R>> {
     private final Resumption<R> resumption;
     private final WrittenSplits<R> splits;
     private final WaveProgress progress;
-    private final List<Projected<R>> tracked = new ArrayList<>();
-    private final Set<Projected<R>> added = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final FileLedger<Projected<R>> ledger;
+    private final List<FileLedger.Entry<Projected<R>>> tracked = new ArrayList<>();
     /** Those of earlier runs and waves. */
     private FinishedKeys finished;
 
@@ -51,21 +49,18 @@ public final class WaveRun<R> implements SparkStages.KeyListener<Projected<R>> {
             RowAccounting accounting,
             Resumption<R> resumption,
             MapperOutput<Projected<R>> ofMappers,
+            FileLedger<Projected<R>> ledger,
             WaveProgress progress) {
+        this.ledger = ledger;
         this.accounting = accounting;
         this.resumption = resumption;
         this.progress = progress;
-        splits = new WrittenSplits<>(ofMappers, resumption);
+        splits = new WrittenSplits<>(ofMappers, ledger, resumption);
         finished = resumption.earlierKeys();
     }
 
-    /** @param mappersEnded runs once, after the first wave's routing */
-    public void run(
-            List<KeyRanges> waves,
-            Planner planner,
-            Profile profile,
-            SparkStages<Projected<R>> stages,
-            Runnable mappersEnded) {
+    public void run(List<KeyRanges> waves, Planner planner, SparkStages<Projected<R>> stages) {
+        RoutedInput input = stages.tables().input();
         if (resumption.mayRecord()) {
             stages.tell(this);
             progress.onUpdate(() -> {
@@ -79,10 +74,10 @@ public final class WaveRun<R> implements SparkStages.KeyListener<Projected<R>> {
             if (wave > 0) {
                 stages.tables().clear();
             }
-            Rounds.run(planner, profile, waves.get(wave), stages, accounting, () -> {
-                List<UnroutedRows> unrouted = stages.tables().withoutPartner();
+            Rounds.run(planner, input.profile(), waves.get(wave), stages, accounting, () -> {
+                List<UnroutedRows> unrouted = input.reconcile(accounting);
                 if (number == 0) {
-                    mappersEnded.run();
+
                     splits.addAll();
                 }
                 if (number == waves.size() - 1) {
@@ -96,7 +91,7 @@ public final class WaveRun<R> implements SparkStages.KeyListener<Projected<R>> {
                 return unrouted;
             });
             finished = new FinishedKeys(finished.ranges().union(waves.get(wave)), routed());
-            add(stages.taskResults(), () -> FinishedKeys.NONE);
+            add(ledger.takeUnrecorded(), () -> FinishedKeys.NONE);
             resumption.recordIfDue();
         }
     }
@@ -107,13 +102,14 @@ public final class WaveRun<R> implements SparkStages.KeyListener<Projected<R>> {
     }
 
     @Override
-    public void won(KeyTracker tracker, Stages.Claimed attempt, Projected<R> result) {
-        tracked.add(result);
-        add(tracker.add(tracked.size() - 1, attempt).stream().map(tracked::get).toList(), tracker::finished);
+    public void won(KeyTracker tracker, Stages.Claimed attempt, FileLedger.Entry<Projected<R>> files) {
+        tracked.add(files);
+        List<Integer> complete = tracker.add(tracked.size() - 1, attempt);
+        add(ledger.takeUnrecorded(complete.stream().map(tracked::get).toList()), tracker::finished);
     }
 
-    private void add(List<Projected<R>> results, Supplier<FinishedKeys> ofThisWave) {
-        List<Projected<R>> more = results.stream().filter(added::add).toList();
+    private void add(List<FileLedger.Entry<Projected<R>>> files, Supplier<FinishedKeys> ofThisWave) {
+        List<Projected<R>> more = files.stream().map(FileLedger.Entry::result).toList();
         projectedRows += more.stream().mapToLong(Projected::addedRows).sum();
         FinishedKeys before =
                 new FinishedKeys(finished.ranges(), finished.rows().plus(RowCounts.NONE.withProjected(projectedRows)));
