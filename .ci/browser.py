@@ -43,6 +43,10 @@ def with_many_workers(manifest):
     ]
     report["hotKeys"] += [dict(report["hotKeys"][0], value=f"key-{n}", hash=n, leftRows=9) for n in range(500)]
     report["stages"][-1]["retries"] = 12
+    hosts = [f"<u>host-{worker}.{'a-long-domain.' * 4}example" for worker in range(3)]
+    last = dict(hosts=hosts, count=100, lateMillis=900, activity="shuffle", bytesRatio=1.0, timeRatio=23.0)
+    for stage in report["stages"]:
+        stage["times"].update(machines=WORKERS, ninetyMillis=stage["times"]["ninetyMillis"] * 3 // 4, whyLast=last)
 
 
 def as_if_from_sql(manifest):
@@ -91,6 +95,8 @@ def check_redacted(page):
 def check_readable(page):
     assert page.evaluate("document.documentElement.scrollHeight") < 3500
     assert "12 retried" in page.inner_text(".timeline")
+    assert page.inner_text(".lead").startswith("The job took")
+    assert "and 97 more finished 0.9 s after the median: waiting for others" in page.inner_text(".phases")
     for chart in page.locator("figure").all():
         assert chart.locator("rect").count() == WORKERS
         labels = [label.bounding_box() for label in chart.locator("text").all() if label.text_content()]

@@ -5,6 +5,9 @@ import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.ProgressDisplay;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
+import io.evenjoin.spark.stage.Timeline;
+import java.lang.management.ManagementFactory;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,6 +57,10 @@ public final class JoinCommand implements Callable<Integer> {
                 return found.plannedAhead();
             });
             session.awaitWorkers(console::tell);
+            Timeline.countFrom(
+                    session.spark().sparkContext(),
+                    Instant.now()
+                            .minusMillis(ManagementFactory.getRuntimeMXBean().getUptime()));
             return prepared.runToTheEnd(progress);
         }
     }

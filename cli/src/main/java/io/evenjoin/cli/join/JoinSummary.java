@@ -5,19 +5,32 @@ import io.evenjoin.core.report.CoreTime;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.report.KeysFirstReport;
+import io.evenjoin.core.report.Phases;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.core.report.WorkerLoad;
+import io.evenjoin.spark.report.ReportPage;
 import io.evenjoin.storage.commit.Committed;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.commit.ObjectStoreOutput;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The summary of a committed join, as text and as JSON. */
-public record JoinSummary(Committed committed, String out) {
+public record JoinSummary(Committed committed, String out, Phases phases) {
     private static final String NOT_ATOMIC =
             "On an object store a folder's files appear one by one. Readers must wait for _SUCCESS, or use --out-table.";
+
+    /** The summary of a job that has just ended. If it found its result, the phases are those of the job that made it. */
+    public JoinSummary(Committed committed, String out) {
+        this(
+                committed,
+                out,
+                committed.alreadyThere()
+                        ? ReportPage.phasesOf(committed.manifest())
+                        : Phases.of(committed.manifest().report().stages(), Instant.now()));
+    }
 
     public String sentence() {
         Manifest manifest = committed.manifest();
@@ -60,6 +73,8 @@ public record JoinSummary(Committed committed, String out) {
                 .with("rounds", report.rounds())
                 .with("keys_first", json(report.keysFirst()))
                 .with("core_seconds", json(CoreTime.of(report.stages())))
+                .with("main_cause", phases.sentence())
+                .with("phases", phases.all().stream().map(PhaseSummary::json).toList())
                 .with(
                         "workers",
                         report.workers().stream().map(JoinSummary::json).toList())
@@ -82,7 +97,8 @@ public record JoinSummary(Committed committed, String out) {
         return summary.with("warnings", warnings())
                 .with("out", out)
                 .with("job_id", committed.manifest().jobId())
-                .with("already_committed", committed.alreadyThere());
+                .with("already_committed", committed.alreadyThere())
+                .with("phases", phases.all().stream().map(PhaseSummary::brief).toList());
     }
 
     private List<String> warnings() {

@@ -8,6 +8,8 @@ import io.evenjoin.cli.Workspace;
 import io.evenjoin.core.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -133,6 +135,27 @@ class JoinCommandTest {
         work.join("--on=k", "--partition=site=München", "--overwrite").failed(2, "OUTPUT_EXISTS", "site=M%C3%BCnchen");
         work.join("--on=k", "--partition=site=Münster").succeeded();
         work.join("--on=k", "--partition=site=Münster", "--overwrite").succeeded();
+    }
+
+    @Test
+    void hasItsPhasesInTheSummary() throws Exception {
+        JsonNode summary =
+                work.tables(LEFT, RIGHT).join("--on", "k", "--how", "full").succeeded();
+
+        assertThat(summary.get("phases").findValuesAsText("name"))
+                .startsWith("start")
+                .contains("route 1")
+                .endsWith("commit");
+        List<Double> times = new ArrayList<>();
+        for (JsonNode phase : summary.get("phases")) {
+            List.of("start", "half", "ninety", "last")
+                    .forEach(time -> times.add(phase.get(time).asDouble()));
+        }
+        assertThat(times).startsWith(0.0).isSorted();
+        for (JsonNode shares : summary.findValues("shares")) {
+            assertThat(shares.fieldNames()).toIterable().containsExactly("computing", "sending", "disk", "waiting");
+        }
+        assertThat(summary.get("phases").findValues("read")).anyMatch(bytes -> bytes.asLong() > 0);
     }
 
     @Test

@@ -37,7 +37,9 @@ class ReportPageTest {
     @Test
     void saysWhereTheCoresTimeWent() throws Exception {
         assertThat(page())
-                .containsPattern("computing</b> for \\d.*fetching</b> for \\d.*writing</b> for \\d.*idle</b> for \\d");
+                .containsPattern(
+                        "</h1>\\s*<p class=\"lead\">The job took [^<]+, of which the largest part, \\d+%, went to")
+                .containsPattern("<td>join 1</td>(\\s*<td>[\\d.]+</td>){4}(\\s*<td>\\d+%</td>){4}");
     }
 
     @Test

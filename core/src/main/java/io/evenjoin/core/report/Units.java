@@ -31,6 +31,18 @@ public final class Units {
         return Math.max(1, time.toSeconds()) + " s";
     }
 
+    /** Formats a time to a tenth of a second, or from ten minutes on like {@link #time}. */
+    public static String seconds(Duration time) {
+        return time.toMinutes() >= 10
+                ? time(time)
+                : String.format(Locale.ROOT, "%.1f s", (double) time.toMillis() / 1000);
+    }
+
+    /** Formats a share between 0 and 1. */
+    public static String percent(double share) {
+        return Math.round(100 * share) + "%";
+    }
+
     public static String ratio(double ratio) {
         return String.format(Locale.ROOT, "%.2f", ratio);
     }

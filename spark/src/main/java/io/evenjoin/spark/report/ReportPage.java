@@ -3,10 +3,10 @@ package io.evenjoin.spark.report;
 import static io.evenjoin.core.report.Units.count;
 import static io.evenjoin.spark.report.Html.figure;
 
-import io.evenjoin.core.report.CoreTime;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.KeysFirstReport;
+import io.evenjoin.core.report.Phases;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.report.StageSpan;
 import io.evenjoin.core.report.Units;
@@ -15,6 +15,7 @@ import io.evenjoin.spark.report.LoadChart.Bar;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,13 @@ public record ReportPage(String name, Manifest manifest, boolean redacted) {
     /** The options that {@code --redact} keeps. Any other may quote a key's value. */
     private static final Set<String> OPTIONS_WITHOUT_VALUES =
             Set.of("how", "left-on", "right-on", "nulls-equal", "time-zone", "packed", "indicator");
+
+    /** The phases of a job up to the moment when it wrote its manifest. */
+    public static Phases phasesOf(Manifest manifest) {
+        List<StageSpan> stages = manifest.report().stages();
+        boolean measured = stages.stream().anyMatch(stage -> stage.times().isPresent());
+        return Phases.of(stages, measured ? Instant.parse(manifest.committedAt()) : Instant.EPOCH);
+    }
 
     public String html() throws IOException {
         if (report().workers().isEmpty() && report().rounds() == 0) {
@@ -66,8 +74,9 @@ public record ReportPage(String name, Manifest manifest, boolean redacted) {
         parts.put("plain", plain.svg());
         parts.put("paths", paths());
         parts.put("keys", keys());
-        parts.put("coreTime", coreTime());
-        parts.put("timeline", Html.join(report().stages().stream().map(this::stage)));
+        Phases phases = phasesOf(manifest);
+        parts.put("sentence", Html.of("%s", phases.sentence()));
+        parts.put("time", new TimeSection(phases).html());
         return parts;
     }
 
@@ -156,35 +165,6 @@ public record ReportPage(String name, Manifest manifest, boolean redacted) {
                 count(key.pairs()),
                 HotKeyTable.route(key),
                 key.round());
-    }
-
-    private Html coreTime() {
-        CoreTime time = CoreTime.of(report().stages());
-        double percent = 100.0 / (double) time.total();
-        return time.total() == 0
-                ? Html.of("")
-                : Html.of(
-                        "<p>During these stages the cores were <b>computing</b> for %.0f%% of the time, <b>fetching</b> for %.0f%%,"
-                                + " <b>encoding and writing</b> for %.0f%% and <b>idle</b> for %.0f%%.</p>",
-                        percent * (double) time.computing(),
-                        percent * (double) time.fetching(),
-                        percent * (double) time.writing(),
-                        percent * (double) time.idle());
-    }
-
-    private Html stage(StageSpan stage) {
-        double endMillis =
-                report().stages().stream().mapToDouble(StageSpan::endMillis).reduce(1, Math::max);
-        long millis = stage.endMillis() - stage.startMillis();
-        return Html.of(
-                "<span>%s</span><div><i class=\"%s\" style=\"margin-left:%.2f%%;width:%.2f%%\"></i></div><span>%.1f s, %s tasks%s</span>",
-                stage.name(),
-                stage.retries() > 0 ? "retried" : "clean",
-                100 * stage.startMillis() / endMillis,
-                100 * millis / endMillis,
-                millis / 1000.0,
-                count(stage.tasks()),
-                stage.retries() > 0 ? ", " + count(stage.retries()) + " retried" : "");
     }
 
     private JoinReport report() {

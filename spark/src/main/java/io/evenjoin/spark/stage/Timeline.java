@@ -3,11 +3,14 @@ package io.evenjoin.spark.stage;
 import io.evenjoin.core.report.CoreTime;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.StageSpan;
+import io.evenjoin.core.report.StageTimes;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.failure.FailedAttempts;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.SparkContext;
@@ -20,6 +23,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Timeline implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Timeline.class);
+
+    /** A local property: the Unix time in milliseconds at which the job began, if that was before its join did. */
+    private static final String BEGAN_AT = "evenjoin.beganAt";
 
     /** How much of a typical job is done when its input is routed, when it is joined, and when the commit begins. */
     private static final double ROUTED = 0.45;
@@ -39,7 +45,7 @@ public final class Timeline implements AutoCloseable {
     private final TaskClock clock;
     private final int cores;
 
-    private final long startNanos = System.nanoTime();
+    private final long startNanos;
     private final FailedAttempts failedAttempts;
     private final AtomicInteger failures = new AtomicInteger();
     private final List<StageSpan> spans = new ArrayList<>();
@@ -52,13 +58,20 @@ public final class Timeline implements AutoCloseable {
     private double pairsBegun;
 
     public Timeline(SparkContext spark, JoinSpec spec, JoinProgress progress) {
-
+        String beganAt = spark.getLocalProperty(BEGAN_AT);
+        long earlierMillis = beganAt == null ? 0 : Math.max(0, System.currentTimeMillis() - Long.parseLong(beganAt));
+        startNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(earlierMillis);
         pairsPerRow = spec.conditional() ? TESTED_PAIRS_PER_ROW : TILED_PAIRS_PER_ROW;
         visitsAllPairs = spec.type().emitsPairs();
         this.progress = progress;
         clock = TaskClock.of(spark);
         cores = spec.tuning().cores();
         failedAttempts = new FailedAttempts(spark, "evenjoin.run", attempt -> failures.incrementAndGet());
+    }
+
+    /** Has the joins of this thread count their time from then, so that the start of a process is part of it. */
+    public static void countFrom(SparkContext spark, Instant beganAt) {
+        spark.setLocalProperty(BEGAN_AT, Long.toString(beganAt.toEpochMilli()));
     }
 
     public void expect(double pairs) {
@@ -79,7 +92,7 @@ public final class Timeline implements AutoCloseable {
 
     private StageProgress begin(String stage, List<TaskCost> costs, boolean isClaimed) {
         failedAttempts.followThisThread();
-        current = new StageSpan(stage, elapsedMillis(), 0, costs.size(), 0, CoreTime.NONE);
+        current = new StageSpan(stage, elapsedMillis(), 0, costs.size(), 0, CoreTime.NONE, Optional.empty());
         // The costs of a "spread" stage count only the pairs that pass the condition. Finding each of them also takes
         // the time of the pairs that fail, so progress counts it as a whole row.
         boolean spread = stage.startsWith("spread");
@@ -106,9 +119,15 @@ public final class Timeline implements AutoCloseable {
 
     void end(int tasks) {
         long endMillis = elapsedMillis();
-        CoreTime time = clock.take(cores * (endMillis - current.startMillis()));
-        StageSpan span =
-                new StageSpan(current.name(), current.startMillis(), endMillis, tasks, failures.getAndSet(0), time);
+        long millis = endMillis - current.startMillis();
+        int failed = failures.getAndSet(0);
+        Optional<StageTimes> times = StageTimes.of(
+                Instant.ofEpochMilli(System.currentTimeMillis() - millis),
+                clock.machines().take(startNanos + TimeUnit.MILLISECONDS.toNanos(current.startMillis())),
+                cores,
+                failed);
+        StageSpan span = new StageSpan(
+                current.name(), current.startMillis(), endMillis, tasks, failed, clock.take(cores * millis), times);
         spans.add(span);
         LOG.info(
                 "Stage '{}' ran {} tasks in {} ms, with {} failed attempts",

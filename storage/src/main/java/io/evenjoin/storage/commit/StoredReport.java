@@ -15,6 +15,7 @@ import io.evenjoin.core.report.StageSpan;
 import io.evenjoin.core.report.WorkerLoad;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A {@link JoinReport} as JSON, inside a {@link StoredManifest} and under its rules.
@@ -223,8 +224,18 @@ record StoredReport(
         }
     }
 
-    /** @param coreTime null in a manifest of 0.1 */
-    record Stage(String name, long startMillis, long endMillis, int tasks, int retries, Time coreTime) {
+    /**
+     * @param coreTime null in a manifest of 0.1
+     * @param times null up to 0.4, and for a stage without work
+     */
+    record Stage(
+            String name,
+            long startMillis,
+            long endMillis,
+            int tasks,
+            int retries,
+            Time coreTime,
+            @JsonInclude(JsonInclude.Include.NON_NULL) StoredStageTimes times) {
         static Stage of(StageSpan stage) {
             return new Stage(
                     stage.name(),
@@ -232,12 +243,19 @@ record StoredReport(
                     stage.endMillis(),
                     stage.tasks(),
                     stage.retries(),
-                    Time.of(stage.coreTime()));
+                    Time.of(stage.coreTime()),
+                    stage.times().map(StoredStageTimes::of).orElse(null));
         }
 
         StageSpan live() {
             return new StageSpan(
-                    name, startMillis, endMillis, tasks, retries, coreTime == null ? CoreTime.NONE : coreTime.live());
+                    name,
+                    startMillis,
+                    endMillis,
+                    tasks,
+                    retries,
+                    coreTime == null ? CoreTime.NONE : coreTime.live(),
+                    Optional.ofNullable(times).map(StoredStageTimes::live));
         }
     }
 

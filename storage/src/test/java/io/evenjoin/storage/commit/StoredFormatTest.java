@@ -8,19 +8,25 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.report.Activity;
 import io.evenjoin.core.report.CoreTime;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.report.LastMachines;
 import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.report.StageSpan;
+import io.evenjoin.core.report.StageTimes;
+import io.evenjoin.core.report.Traffic;
 import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +51,14 @@ class StoredFormatTest {
                "hotKeys": [{"value": "v", "hash": 18, "leftRows": 19, "rightRows": 20, "path": "HOT_IN_ONE",
                             "broadcast": true, "leftChunks": 21, "rightChunks": 22, "round": 23}],
                "stages": [{"name": "s", "startMillis": 24, "endMillis": 25, "tasks": 26, "retries": 27,
-                           "coreTime": {"computing": 28, "fetching": 29, "writing": 30, "idle": 31}}],
+                           "coreTime": {"computing": 28, "fetching": 29, "writing": 30, "idle": 31}},
+                          {"name": "t", "startMillis": 41, "endMillis": 42, "tasks": 43, "retries": 44,
+                           "coreTime": {"computing": 0, "fetching": 0, "writing": 0, "idle": 0},
+                           "times": {"startedAtMillis": 45, "machines": 46, "halfMillis": 48, "ninetyMillis": 49,
+                                     "coreMillis": {"name_node": 50}, "busyShare": 0.51,
+                                     "bytes": {"read": 52, "shuffled": 53, "fetched": 54, "written": 55},
+                                     "whyLast": {"hosts": ["j"], "count": 56, "lateMillis": 57, "activity": "shuffle",
+                                                 "bytesRatio": 58.0, "timeRatio": 59.0, "afterFailures": true}}}],
                "rounds": 32, "spilledBytes": 33, "shuffledBytes": 34, "sentRatio": 35.5, "seed": 36,
                "largestScan": {"rows": 37.0, "bytes": 38.0}},
              "revision": 39}
@@ -53,6 +66,15 @@ class StoredFormatTest {
 
     @Test
     void aManifest() throws IOException {
+        StageTimes times = new StageTimes(
+                Instant.ofEpochMilli(45),
+                46,
+                48,
+                49,
+                Map.of(Activity.NAME_NODE, 50L),
+                0.51,
+                new Traffic(52, 53, 54, 55),
+                Optional.of(new LastMachines(List.of("j"), 56, 57, Activity.SHUFFLE, 58, 59, true)));
         Manifest manifest = new Manifest(
                 "job",
                 "2027-01-02T03:04:05Z",
@@ -65,7 +87,9 @@ class StoredFormatTest {
                         new RowCounts(6, 11, 7, 8, 9, 10, PackedRowCounts.NONE, 13),
                         List.of(new WorkerLoad("w", "h", true, 14, 15, 16, 17, 40, List.of("x@i"))),
                         List.of(new HotKey("v", 18, 19, 20, KeyPath.HOT_IN_ONE, true, 21, 22, 23)),
-                        List.of(new StageSpan("s", 24, 25, 26, 27, new CoreTime(28, 29, 30, 31))),
+                        List.of(
+                                new StageSpan("s", 24, 25, 26, 27, new CoreTime(28, 29, 30, 31), Optional.empty()),
+                                new StageSpan("t", 41, 42, 43, 44, CoreTime.NONE, Optional.of(times))),
                         32,
                         33,
                         34,
