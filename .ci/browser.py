@@ -104,6 +104,7 @@ def check_readable(page):
         assert not any(overlap(a, b) for a, b in combinations(labels, 2)), labels
 
     measured = page.locator("figure").first
+    measured.scroll_into_view_if_needed()
     over, promise = measured.locator("rect.over"), measured.locator(".promise path")
     assert over.count() == 1 and "<u>host-0" in over.text_content()
     bar = over.bounding_box()
