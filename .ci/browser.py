@@ -46,7 +46,8 @@ def with_many_workers(manifest):
     hosts = [f"<u>host-{worker}.{'a-long-domain.' * 4}example" for worker in range(3)]
     last = dict(hosts=hosts, count=100, lateMillis=900, activity="shuffle", bytesRatio=1.0, timeRatio=23.0)
     for stage in report["stages"]:
-        stage["times"].update(machines=WORKERS, ninetyMillis=stage["times"]["ninetyMillis"] * 3 // 4, whyLast=last)
+        millis = stage["times"]["ninetyMillis"]
+        stage["times"].update(machines=WORKERS, halfMillis=millis // 2, ninetyMillis=millis * 3 // 4, whyLast=last)
 
 
 def as_if_from_sql(manifest):

@@ -9,6 +9,7 @@
  *   store    a coordinator's metadata on disk, and catching up with the others
  *   daemon   how each of Spark's and HDFS's daemons is started
  *   shim     what plugs into Spark's master, driver and executors through its private API
+ *   blocks   how an executor reads the blocks of its own node
  *   layout   addresses, ports, folders and settings; finding the active master and name node
  * </pre>
  */

@@ -1,5 +1,6 @@
 package io.evenjoin.cluster.client;
 
+import io.evenjoin.cluster.blocks.LocalBlocks;
 import io.evenjoin.cluster.daemon.SparkPageFilter;
 import io.evenjoin.cluster.daemon.WorkerDaemons;
 import io.evenjoin.cluster.kerberos.ClientLogin;
@@ -75,6 +76,7 @@ public final class ClusterClient {
         ClientLogin.to(folder.client().cluster());
         Map<String, String> settings = ClusterSettings.ofSparkClient(folder.client());
         settings.putAll(ClusterFileSystem.settings(folder.client().cluster()));
+        LocalBlocks.SETTINGS.forEach((key, value) -> settings.put("spark.hadoop." + key, value));
         // The driver has no page unless the user turns it on.
         settings.put("spark.ui.filters", SparkPageFilter.class.getName());
         settings.put("spark.executor.defaultJavaOptions", WorkerDaemons.EXECUTOR_OPTIONS);

@@ -3,6 +3,7 @@ package io.evenjoin.cluster.daemon;
 import static io.evenjoin.cluster.layout.DaemonKind.DATA_NODE;
 import static io.evenjoin.cluster.layout.DaemonKind.WORKER;
 
+import io.evenjoin.cluster.blocks.LocalBlocks;
 import io.evenjoin.cluster.kerberos.ClientLogin;
 import io.evenjoin.cluster.layout.ClassArchive;
 import io.evenjoin.cluster.layout.Cluster;
@@ -79,6 +80,7 @@ public final class WorkerDaemons {
         options.add("-XX:CompilerDirectivesFile=" + installation.conf("compiler-directives.json"));
         options.add("-D" + Secret.FILE_PROPERTY + "=" + cluster.secretFile());
         options.add("-D" + ClientLogin.KRB5_PROPERTY + "=" + installation.conf("krb5.conf"));
+        options.add("-D" + LocalBlocks.STORE_PROPERTY + "=" + folder.store(DATA_NODE));
         options.add("--class-path=" + installation.jars());
         return Files.readString(installation.conf("executor-jvm.options"))
                 + options.stream().map(option -> '"' + option + "\"\n").collect(Collectors.joining());

@@ -84,7 +84,7 @@ public record Phases(List<Phase> all) {
         all.stream()
                 .max(Comparator.comparingDouble(millis))
                 .ifPresent(most -> causes.put(
-                        cause + ", above all in " + most.name(),
+                        cause + ", chiefly in " + most.name(),
                         all.stream().mapToDouble(millis).sum()));
     }
 }

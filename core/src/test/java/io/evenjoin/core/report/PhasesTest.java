@@ -74,7 +74,7 @@ class PhasesTest {
                 .isCloseTo(20_000, within(1.0));
         assertThat(phases.sentence())
                 .isEqualTo("The job took 20.0 s, of which the largest part, 40%,"
-                        + " went to waiting for shuffle blocks, above all in join 1.");
+                        + " went to waiting for shuffle blocks, chiefly in join 1.");
     }
 
     @Test

@@ -1,5 +1,5 @@
 /**
- * Measures where the tasks' time goes. journal/where-the-time-goes.md has the method and its cost.
+ * Measures where the tasks' time goes. journal/phases.md has the method and its cost.
  *
  * <pre>
  *   executor   TimedAttempt (exact clocks) &lt;-- TaskSampler (what it waits for) --&gt; WaitReasons
