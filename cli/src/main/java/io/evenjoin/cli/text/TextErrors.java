@@ -5,6 +5,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.storage.store.Concurrently;
+import io.evenjoin.storage.store.StoreFailure;
 import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,7 +44,7 @@ final class TextErrors {
 
     static <T> T read(Path file, Charset encoding, Concurrently.FileTask<Path, T> reader) {
         try {
-            return reader.apply(file);
+            return StoreFailure.retrying(file.toUri(), () -> reader.apply(file));
         } catch (UncheckedIOException failure) {
             throw explain(file, encoding, failure.getCause());
         } catch (IOException failure) {

@@ -3,6 +3,7 @@ package io.evenjoin.iceberg.catalog;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.iceberg.UnboundedDeletes;
+import io.evenjoin.storage.store.StoreFailure;
 import io.evenjoin.storage.table.PartitionColumn;
 import io.evenjoin.storage.table.PartitionType;
 import java.io.IOException;
@@ -164,6 +165,9 @@ public record TablePartition(List<Value> values, Optional<Integer> schemaId) {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (AvroRuntimeException malformed) {
+            if (StoreFailure.isBehind(malformed)) {
+                throw malformed;
+            }
             throw new EvenJoinException(
                     ErrorCode.CORRUPT_INPUT,
                     "Iceberg's library cannot read a manifest of " + table.name() + ": " + malformed.getMessage(),

@@ -7,6 +7,7 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.shim.SinceSpark40;
 import io.evenjoin.storage.commit.StorageFailure;
 import io.evenjoin.storage.scan.UnknownFeatures;
+import io.evenjoin.storage.store.StoreFailure;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -45,7 +46,7 @@ public final class JobFailures {
                 .orElseGet(() -> ofUnexpected(failure));
     }
 
-    /** The error for a failure while a file was read. It blames the file only if nothing points elsewhere. */
+    /** The error for a failure while a file was read. It blames the file only for bytes that were read and are wrong. */
     public static EvenJoinException ofReading(String file, Throwable failure) {
         return StorageFailure.deniedInput(file, failure)
                 .or(() -> withoutKeys(file, failure))
@@ -114,7 +115,6 @@ public final class JobFailures {
     }
 
     private static EvenJoinException unreadable(String file, Throwable failure) {
-
         if (has(failure, FileNotFoundException.class)) {
             return new EvenJoinException(
                     ErrorCode.MISSING_INPUT,
@@ -123,6 +123,7 @@ public final class JobFailures {
                     failure);
         }
         if (pointsAtMachines(failure)
+                || StoreFailure.isBehind(failure)
                 || has(failure, ClosedChannelException.class)
                 || has(failure, VirtualMachineError.class)) {
             return ofUnexpected(failure);

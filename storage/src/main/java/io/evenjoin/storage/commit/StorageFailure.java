@@ -2,6 +2,7 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.store.EncryptionZone;
 import io.evenjoin.storage.store.ReplicaCheck;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -27,7 +28,7 @@ public final class StorageFailure {
             + AccessDeniedException.class.getName());
 
     private static final Pattern DENIED =
-            Pattern.compile("Permission denied|AccessDeniedException|AccessControlException");
+            Pattern.compile("Permission denied|AccessDeniedException|AccessControlException|AuthorizationException");
 
     private static final Pattern NO_TICKET = Pattern.compile(
             "Client cannot authenticate via|Failed to find any Kerberos tgt"
@@ -127,6 +128,14 @@ public final class StorageFailure {
 
     /** The error for a failure before any work, when the output path itself may be the cause. */
     public static EvenJoinException opening(Object out, Exception failure) {
+        if (failure instanceof EncryptionZone.WouldBeLostException zone) {
+            return new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    zone.getFile()
+                            + " is the root of an encryption zone. Replacing it would delete the zone, and the new files would lose its encryption.",
+                    "Write to a folder inside the zone, append to it, or overwrite partitions that lie inside it.",
+                    failure);
+        }
         return notAuthenticated(failure)
                 .or(() -> find(failure, UNUSABLE)
                         .map(reason -> new EvenJoinException(

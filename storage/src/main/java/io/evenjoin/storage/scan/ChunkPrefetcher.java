@@ -1,6 +1,8 @@
 package io.evenjoin.storage.scan;
 
 import io.evenjoin.storage.store.ObjectStores;
+import io.evenjoin.storage.store.StoreFailure;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +77,16 @@ public final class ChunkPrefetcher {
                 0);
     }
 
+    /** @throws EOFException only if the file is too short, and not if a connection has ended early */
     void read(long position, byte[] target, int offset, int length) throws IOException {
+        try {
+            readOrFetch(position, target, offset, length);
+        } catch (EOFException ended) {
+            throw StoreFailure.isBehind(ended) ? new IOException(ended) : ended;
+        }
+    }
+
+    private void readOrFetch(long position, byte[] target, int offset, int length) throws IOException {
         Map.Entry<Long, Announced> entry = chunks.floorEntry(position);
         if (entry == null || position + length > entry.getValue().chunk().end()) {
             for (ChunkWindow window : held) {

@@ -3,6 +3,7 @@ package io.evenjoin.storage.scan;
 import io.evenjoin.storage.shim.VectoredRanges;
 import io.evenjoin.storage.store.DaemonThreads;
 import io.evenjoin.storage.store.ObjectStores;
+import io.evenjoin.storage.store.StoreFailure;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -29,14 +30,16 @@ import org.apache.hadoop.util.functional.FutureIO;
  *
  * @param pinned the status of the only version that the stream will read, if the store's client sees to that
  * @param hdfs null on any other file system
- * @param ownStreams opens the file again for a single request; null if the one stream serves several at once
+ * @param ownStreams opens an object again for a single request; null on any other file system
+ * @param isSerial whether the one stream serves one request at a time
  */
 record FileBytes(
         FSDataInputStream stream,
         boolean isObject,
         Optional<FileStatus> pinned,
         HdfsReader hdfs,
-        CallableRaisingIOE<FSDataInputStream> ownStreams)
+        CallableRaisingIOE<FSDataInputStream> ownStreams,
+        boolean isSerial)
         implements Closeable {
     /** Fewer than the 50 connections that AWS's client has by default. */
     private static final Executor REQUESTS = Executors.newFixedThreadPool(48, DaemonThreads.named("evenjoin-fetch"));
@@ -44,8 +47,14 @@ record FileBytes(
     /** It serves one positioned read at a time, and in Hadoop 3.5 the ranges of a vectored read wait for one another too. */
     private static final String CLASSIC_S3A_STREAM = "org.apache.hadoop.fs.s3a.S3AInputStream";
 
-    FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileStatus> pinned) {
-        this(stream, isObject, pinned, stream instanceof HdfsDataInputStream ? new HdfsReader(stream) : null, null);
+    private FileBytes(FSDataInputStream stream) {
+        this(
+                stream,
+                false,
+                Optional.empty(),
+                stream instanceof HdfsDataInputStream ? new HdfsReader(stream) : null,
+                null,
+                false);
     }
 
     /** @param known what an earlier stream of the file was pinned to */
@@ -57,10 +66,12 @@ record FileBytes(
                             && path.getName().contains(":")
                     ? checked.getRawFileSystem()
                     : files;
-            return new FileBytes(usable.open(path), false, Optional.empty());
+            return new FileBytes(usable.open(path));
         }
         if (!ObjectStores.isS3A(files)) {
-            return new FileBytes(FutureIO.awaitFuture(forRanges(files, path).build()), true, Optional.empty());
+            CallableRaisingIOE<FSDataInputStream> streams =
+                    () -> FutureIO.awaitFuture(forRanges(files, path).build());
+            return new FileBytes(streams.apply(), true, Optional.empty(), null, streams, false);
         }
         // S3A then asks for no status of its own, and sends this one's etag with each request.
         FileStatus status = known.isPresent() ? known.get() : files.getFileStatus(path);
@@ -69,7 +80,7 @@ record FileBytes(
                 forRanges(files, path).withFileStatus(status).build());
         FSDataInputStream stream = streams.apply();
         boolean isClassic = stream.getWrappedStream().getClass().getName().equals(CLASSIC_S3A_STREAM);
-        return new FileBytes(stream, true, pinned, null, isClassic ? streams : null);
+        return new FileBytes(stream, true, pinned, null, streams, isClassic);
     }
 
     private static FutureDataInputStreamBuilder forRanges(FileSystem files, Path path) throws IOException {
@@ -90,7 +101,7 @@ record FileBytes(
 
     void read(long position, byte[] target, int offset, int length) throws IOException {
         if (isObject) {
-            stream.readFully(position, target, offset, length);
+            request(position, target, offset, length);
         } else if (hdfs != null) {
             hdfs.read(position, target, offset, length);
         } else {
@@ -99,9 +110,25 @@ record FileBytes(
         }
     }
 
+    private void request(long position, byte[] target, int offset, int length) throws IOException {
+        try {
+            stream.readFully(position, target, offset, length);
+        } catch (IOException failure) {
+            if (!StoreFailure.mayPass(failure)) {
+                throw failure;
+            }
+            // The failure may have closed the stream. A positioned read then reports only that, and hides the store's
+            // error.
+            try (FSDataInputStream own = ownStreams.apply()) {
+                own.seek(position);
+                own.readFully(target, offset, length);
+            }
+        }
+    }
+
     /** Starts to read spans that ascend and do not overlap. An object store gets several requests at once. */
     List<CompletableFuture<ByteBuffer>> fetch(List<ByteSpan> spans) throws IOException {
-        if (isObject && ownStreams == null && VectoredRanges.areReadBy(stream)) {
+        if (isObject && !isSerial && VectoredRanges.areReadBy(stream)) {
             return VectoredRanges.read(stream, spans, ByteSpan::start, ByteSpan::length);
         }
         Executor executor = isObject ? REQUESTS : Runnable::run;
@@ -113,7 +140,7 @@ record FileBytes(
     private ByteBuffer readWhole(ByteSpan span) {
         byte[] bytes = new byte[Math.toIntExact(span.length())];
         try {
-            if (ownStreams == null) {
+            if (!isSerial) {
                 read(span.start(), bytes, 0, bytes.length);
             } else {
                 try (FSDataInputStream own = ownStreams.apply()) {

@@ -17,7 +17,8 @@ import org.apache.hadoop.security.UserGroupInformation;
 
 /**
  * Checks what a recursive delete would: the right to change each folder of a tree that is not empty. A rename asks only
- * the parent, so an overwrite could otherwise replace what is write-protected.
+ * the parent, so an overwrite could otherwise replace what is write-protected. On HDFS, it also refuses to
+ * delete an {@link EncryptionZone}.
  */
 final class DeletePermission {
     private DeletePermission() {}
@@ -49,6 +50,7 @@ final class DeletePermission {
 
     private static void require(DistributedFileSystem hdfs, FileStatus folder) throws IOException {
         try {
+            EncryptionZone.requireNoRoot(hdfs, folder);
             FileStatus[] children = folder.isDirectory() ? hdfs.listStatus(folder.getPath()) : new FileStatus[0];
             if (children.length > 0) {
                 hdfs.access(folder.getPath(), FsAction.ALL);

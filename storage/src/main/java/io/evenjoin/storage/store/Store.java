@@ -102,7 +102,7 @@ public interface Store {
     /** Makes a folder's entries, or a closed file's bytes, survive a power loss. The root is "". */
     void force(String path) throws IOException;
 
-    /** Throws unless this user may delete the whole tree, if it exists. */
+    /** Throws unless this user may delete the whole tree, if it exists, and no {@link EncryptionZone} would go with it. */
     void requireDeletable(String folder) throws IOException;
 
     /** Deletes a whole tree, if it exists. */

@@ -24,7 +24,14 @@ class ChunkPrefetcherTest {
     private final byte[] content = new byte[100_000];
     private final List<ByteSpan> requests = new CopyOnWriteArrayList<>();
     private final ChunkPrefetcher prefetcher = new ChunkPrefetcher(
-            new FileBytes(new FSDataInputStream(new Store()), true, Optional.empty()), new AtomicBoolean());
+            new FileBytes(
+                    new FSDataInputStream(new Store()),
+                    true,
+                    Optional.empty(),
+                    null,
+                    () -> new FSDataInputStream(new Store()),
+                    false),
+            new AtomicBoolean());
     private volatile boolean isDown;
 
     ChunkPrefetcherTest() {
@@ -99,15 +106,21 @@ class ChunkPrefetcherTest {
     void requestsWithStreamsOfTheirOwnRunAtOnceAndCloseThem() throws Exception {
         Phaser allOpen = new Phaser(3);
         AtomicInteger closed = new AtomicInteger();
-        FileBytes file = new FileBytes(new FSDataInputStream(new Store()), true, Optional.empty(), null, () -> {
-            allOpen.arriveAndAwaitAdvance();
-            return new FSDataInputStream(new Store()) {
-                @Override
-                public void close() {
-                    closed.incrementAndGet();
-                }
-            };
-        });
+        FileBytes file = new FileBytes(
+                new FSDataInputStream(new Store()),
+                true,
+                Optional.empty(),
+                null,
+                () -> {
+                    allOpen.arriveAndAwaitAdvance();
+                    return new FSDataInputStream(new Store()) {
+                        @Override
+                        public void close() {
+                            closed.incrementAndGet();
+                        }
+                    };
+                },
+                true);
 
         for (Future<ByteBuffer> answer :
                 file.fetch(List.of(new ByteSpan(0, 5), new ByteSpan(10, 15), new ByteSpan(20, 25)))) {
@@ -202,7 +215,10 @@ class ChunkPrefetcherTest {
         }
 
         @Override
-        public void seek(long position) {
+        public void seek(long position) throws IOException {
+            if (isDown) {
+                throw new IOException("Slow down");
+            }
             throw new UnsupportedOperationException();
         }
 
