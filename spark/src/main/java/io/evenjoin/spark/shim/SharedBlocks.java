@@ -31,7 +31,14 @@ public record SharedBlocks(int rddId) implements Serializable {
     public void put(long block, byte[] value) {
         store().putSingle(idOf(block), value, StorageLevel.DISK_ONLY(), true, BYTES);
         // Dynamic allocation keeps an executor that has a block of an RDD.
-        store().putSingle(new RDDBlockId(rddId, 0), new byte[0], StorageLevel.DISK_ONLY(), true, BYTES);
+        RDDBlockId marker = new RDDBlockId(rddId, 0);
+        if (store().getStatus(marker).isEmpty()) {
+            store().putSingle(marker, new byte[0], StorageLevel.DISK_ONLY(), true, BYTES);
+        }
+    }
+
+    public boolean isHere(long block) {
+        return store().getStatus(idOf(block)).isDefined();
     }
 
     /** Empty if no executor that has the block answers. */

@@ -1,7 +1,10 @@
 package io.evenjoin.spark.shim;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.spark.TaskContext;
 import org.apache.spark.TaskContext$;
 import org.apache.spark.shuffle.FetchFailedException;
@@ -42,6 +45,18 @@ public final class TaskThread {
             Platform.throwException(failed.getCause());
         } catch (InterruptedException killed) {
             Platform.throwException(killed);
+        }
+    }
+
+    /** Like {@link #await}, but stops the work and throws if it takes longer than this. */
+    public void awaitOrStop(Duration limit) {
+        try {
+            ended.get(limit.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException failed) {
+            Platform.throwException(failed.getCause());
+        } catch (InterruptedException | TimeoutException unfinished) {
+            stop();
+            Platform.throwException(unfinished);
         }
     }
 

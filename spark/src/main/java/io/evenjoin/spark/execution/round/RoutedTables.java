@@ -101,7 +101,10 @@ public final class RoutedTables implements AutoCloseable {
                         (source, context) ->
                                 List.of(reader.read(source.next(), context)).iterator()),
                 sources.stream().map(Source::cost).toList());
-        bucketCache.removeAll();
+        // The cache is filled only after the second of two passes.
+        if (routes.round() > 1) {
+            bucketCache.removeAll(spark);
+        }
         return counts;
     }
 
@@ -155,7 +158,7 @@ public final class RoutedTables implements AutoCloseable {
     /** Frees the disks for the next wave. Nothing that it stores has the name of something that is being removed. */
     public void clear() {
         refetchedByEarlierWaves = refetchedBytes();
-        bucketCache.removeAll();
+        bucketCache.removeAll(spark);
         removeKeptMatches();
         removeShuffles();
         bucketCache = BucketCache.of(spark, spec);
@@ -164,7 +167,7 @@ public final class RoutedTables implements AutoCloseable {
 
     @Override
     public void close() {
-        bucketCache.removeAll();
+        bucketCache.removeAll(spark);
         removeKeptMatches();
         removeShuffles();
         input.close();
