@@ -1,5 +1,8 @@
 # When text may be numbers or times
 
+**Overtaken in part.** The rule is now the third below: any value has a digit. The census of words missed `Q4-2026` and lone figures, and each patch of it left another such case. A needless refusal costs one option, and a miss costs wrong rows.
+The second rule, all inferred text, misses nothing more but the names of months, and would have stopped every `ORDER BY country`. Text with a value that looks like a time is also refused equality, unless all its times and the other side's have one form.
+
 **The problem.** A column of a CSV is text unless another type keeps every value. A job that orders such text, or lets Spark convert it, pairs the wrong rows without an error, and `verify` shares the types.
 An independent test showed it for [times and JSON strings](bug-03-f02-times-ordered-as-text.md) and for [long ids](bug-03-f04-long-ids-as-doubles.md).
 

@@ -1,5 +1,7 @@
 # Which sums become exact
 
+**Overtaken:** [the exact sums are deleted](no-exact-sums.md).
+
 **Decision.** Comparisons link sums into sets. A set becomes exact if it has two uses of one sum, in different operators. It stays Spark's as a whole if a member is a stream's, stands beside a function that picks rows, or is equated with a plain column.
 The second exception [lost rows, and is gone](bug-03-sum-beside-max-by.md).
 

@@ -1,5 +1,7 @@
 # Sums that ignore the order of their rows, in a state of fixed width
 
+**Overtaken:** [the exact sums are deleted](no-exact-sums.md).
+
 **Decision.** A compared sum of doubles is the true sum, rounded once. Its partial results are a few longs in Spark's generated hash aggregate, with each value's magnitude as one more key.
 The bins that came first [gave wrong values](#the-bins-were-wrong), and are gone.
 The partial results have since given way to [a state that covers every double](bug-03-sum-beside-max-by.md).

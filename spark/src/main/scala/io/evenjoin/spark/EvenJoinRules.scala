@@ -47,7 +47,7 @@ import org.apache.spark.sql.SparkSessionExtensions
  *      |         2 FollowTableTimestamps,                The target is whole again, so its files can be inspected.
  *      |           KeepJoinUnderWrite.After              The barrier is gone before a rule looks for joins.
  *      |           OrderChains                           It makes joins anew, so it runs before they are tagged.
- *      |         3 CopySubquery, MakeComparedSumsExact,  Sums are exact before a rule splits them.
+ *      |         3 CopySubquery, ComparedSums,           Sums are tagged before a rule splits them.
  *      |           TagDemands and the other Tag rules    A strategy cannot see above its join. JoinPolicy needs these tags,
  *      |         4 FindAsOfJoins, AggregateBeforeJoin    and these two ask it. An as-of join may look like an aggregate.
  *      |         5 KeepRerunOurs, PinInputVersions,      The query has its final shape, so it is known whose write it is.

@@ -1,6 +1,7 @@
 package io.evenjoin.cli.schema;
 
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.MetadataBuilder;
 import org.apache.spark.sql.types.StructField;
 
@@ -20,6 +21,10 @@ public final class EmptyColumns {
 
     /** A result must not store this mark. */
     public static boolean isOne(StructField field) {
-        return field.metadata().contains(MARK);
+        return isOne(field.metadata());
+    }
+
+    static boolean isOne(Metadata column) {
+        return column.contains(MARK);
     }
 }

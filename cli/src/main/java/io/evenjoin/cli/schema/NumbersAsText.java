@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.ArrayContains;
 import org.apache.spark.sql.catalyst.expressions.ArrayMax;
 import org.apache.spark.sql.catalyst.expressions.ArrayMin;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
@@ -30,6 +31,7 @@ import org.apache.spark.sql.catalyst.expressions.Greatest;
 import org.apache.spark.sql.catalyst.expressions.HigherOrderFunction;
 import org.apache.spark.sql.catalyst.expressions.ImplicitCastInputTypes;
 import org.apache.spark.sql.catalyst.expressions.In;
+import org.apache.spark.sql.catalyst.expressions.InSubquery;
 import org.apache.spark.sql.catalyst.expressions.LambdaFunction;
 import org.apache.spark.sql.catalyst.expressions.Least;
 import org.apache.spark.sql.catalyst.expressions.Left;
@@ -54,6 +56,7 @@ import org.apache.spark.sql.catalyst.plans.logical.Expand;
 import org.apache.spark.sql.catalyst.plans.logical.Generate;
 import org.apache.spark.sql.catalyst.plans.logical.Intersect;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.SetOperation;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.catalyst.util.QuotingUtils;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
@@ -67,9 +70,10 @@ import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 
 /**
- * A column that was inferred as text, though a person would take it for numbers or dates. A query may copy it, test
- * it for equality and cast it. It may not order it, since as text 10 is less than 9, or leave its conversion to Spark.
- * ISO times are the exception, as far as their {@link TextMark} shows that to be right.
+ * A column that was inferred as text, and has a digit. No rule can tell whether it holds names, numbers or times. A query
+ * may copy it and cast it. It may not order it, since as text 10 is less than 9, or leave its conversion to Spark. It may
+ * test it for equality, unless it has times, which equal no other spelling of themselves. Times of one form are the
+ * exception, as far as their {@link TextMark} shows that to be right.
  */
 public final class NumbersAsText {
     private static final String MARK = "evenjoin.inferredText";
@@ -88,6 +92,9 @@ public final class NumbersAsText {
             SortArray.class,
             SortOrder.class);
 
+    private static final Set<Class<?>> EQUATING =
+            Set.of(EqualTo.class, EqualNullSafe.class, In.class, ArrayContains.class);
+
     private static final String WRONG_ORDER = "as text 10 is less than 9";
     /** A constant of these forms is before all times of that year, month or day. */
     private static final Set<String> DATES = Set.of("0000", "0000-00", "0000-00-00");
@@ -96,31 +103,30 @@ public final class NumbersAsText {
     private static final Set<String> RESPELLING = Set.of(
             "concat", "concat_ws", "format_string", "printf", "overlay", "regexp_replace", "replace", "translate");
 
+    private static final Set<String> CUTTING =
+            Set.of("substring", "substr", "left", "right", "split", "split_part", "substring_index", "regexp_extract");
+
     private static final String DECLARABLE = "evenjoin.declarable";
 
-    /**
-     * An input's column, with its mark.
-     *
-     * @param isCopy whether the value is that column's own, and not computed from it
-     */
-    private record Source(String column, boolean isDeclarable, TextMark mark, boolean isCopy) {
+    /** An input's column, with its mark. */
+    private record Source(String column, boolean isDeclarable, TextMark mark) {
         static Optional<Source> of(Attribute column) {
             return Optional.of(column.metadata())
                     .filter(stored -> stored.contains(MARK))
                     .map(stored -> new Source(
-                            column.name(), stored.contains(DECLARABLE), TextMark.of(stored.getMetadata(MARK)), true));
+                            column.name(), stored.contains(DECLARABLE), TextMark.of(stored.getMetadata(MARK))));
         }
 
         Source or(Source other) {
-            return new Source(column, isDeclarable, mark.or(other.mark), isCopy && other.isCopy);
+            return with(mark.or(other.mark));
         }
 
-        Source computed(TextMark left) {
-            return new Source(column, isDeclarable, left, false);
+        Source with(TextMark other) {
+            return new Source(column, isDeclarable, other);
         }
 
         Optional<Source> field(String name) {
-            return mark.field(name).map(inner -> new Source(column, isDeclarable, inner, isCopy));
+            return mark.field(name).map(this::with);
         }
 
         String remedy() {
@@ -182,6 +188,7 @@ public final class NumbersAsText {
             operators.forEach(operator -> columns.follow(operator, operators));
         } while (!columns.sources.equals(known));
         operators.forEach(operator -> asJava(operator.expressions()).forEach(columns::requireOnlyTextIn));
+        operators.forEach(columns::requireOneFormIn);
         operators.forEach(ImplicitCasts::requireNoRoundingIn);
     }
 
@@ -252,13 +259,16 @@ public final class NumbersAsText {
             return operand.field(fields.field().name());
         }
         if (RESPELLING.contains(value.prettyName())) {
-            return Optional.of(operand.computed(TextMark.UNKNOWN));
+            return Optional.of(operand.with(TextMark.UNKNOWN));
         }
         if (keepsAtMostADate(value)) {
-            return Optional.of(operand.computed(operand.mark().withoutTime()));
+            return Optional.of(operand.with(operand.mark().withoutTime()));
+        }
+        if (CUTTING.contains(value.prettyName())) {
+            return Optional.of(operand.with(operand.mark().cut()));
         }
         boolean isSettled = value instanceof Cast cast && !operand.isDeclarable() && !ImplicitCasts.isOne(cast);
-        return isSettled ? Optional.empty() : Optional.of(operand.computed(operand.mark()));
+        return isSettled ? Optional.empty() : Optional.of(operand);
     }
 
     private static boolean keepsAtMostADate(Expression value) {
@@ -314,16 +324,53 @@ public final class NumbersAsText {
             requireNoMidnightAfter(operands.get(0), operands.get(1));
         } else if (expression instanceof LessThan || expression instanceof GreaterThanOrEqual) {
             requireNoMidnightAfter(operands.get(1), operands.get(0));
-        } else if (expression instanceof EqualTo || expression instanceof EqualNullSafe || expression instanceof In) {
-            // What is computed from a time may well be its date, and a column of several forms may hold dates.
-            operands.stream()
-                    .filter(operand -> sourceOf(operand)
-                            .filter(source ->
-                                    source.isCopy() && source.mark().spelling().isPresent())
-                            .isPresent())
-                    .forEach(time -> operands.forEach(other -> requireNoMidnightAfter(time, other)));
+        } else if (EQUATING.contains(expression.getClass())) {
+            requireOneForm(operands);
+        } else if (expression instanceof InSubquery among) {
+            requireOneFormInEach(asJava(among.values()), asJava(among.query().childOutputs()));
         }
         ImplicitCasts.requireNoRoundingIn(expression);
+    }
+
+    /** An intersection and a difference test their columns for equality. */
+    private void requireOneFormIn(LogicalPlan operator) {
+        if (operator instanceof SetOperation sides) {
+            requireOneFormInEach(
+                    asJava(sides.left().output()), asJava(sides.right().output()));
+        }
+    }
+
+    private void requireOneFormInEach(List<? extends Expression> values, List<? extends Expression> others) {
+        for (int i = 0; i < values.size(); i++) {
+            requireOneForm(List.of(values.get(i), others.get(i)));
+        }
+    }
+
+    /** Throws if text with times is tested for equality with text whose times may have another form. */
+    private void requireOneForm(List<Expression> operands) {
+        for (Expression time : operands) {
+            Set<String> forms =
+                    sourceOf(time).map(source -> source.mark().timeForms()).orElse(Set.of());
+            if (!forms.isEmpty()
+                    && operands.stream().anyMatch(other -> !other.equals(time) && mayHaveAnotherForm(other, forms))) {
+                requireUnmarked(time, "as text a time equals no other spelling of itself, nor a midnight its date");
+            }
+        }
+    }
+
+    private boolean mayHaveAnotherForm(Expression value, Set<String> forms) {
+        if (value instanceof CommonExpressionRef) {
+            return partsOf(value).stream().anyMatch(part -> mayHaveAnotherForm(part, forms));
+        }
+        Optional<Set<String>> own = sourceOf(value)
+                .map(source -> source.mark().timeForms())
+                .or(() -> Constants.valueOf(value)
+                        .map(Object::toString)
+                        .map(text -> TextMark.looksLikeATime(text) ? Set.of(TextMark.spellingOf(text)) : Set.of()));
+        boolean hasOnlyNulls =
+                value.foldable() || (value instanceof Attribute column && EmptyColumns.isOne(column.metadata()));
+        return own.map(found -> !found.isEmpty() && !(found.size() == 1 && found.equals(forms)))
+                .orElse(!hasOnlyNulls);
     }
 
     /** A function such as {@code year} needs only the day, and takes it as it is written. A comparison would lose the time. */
@@ -350,7 +397,7 @@ public final class NumbersAsText {
         }
     }
 
-    /** As text a date is less than its midnight. That changes whether a time is after it or equal to it, but not whether it is before. */
+    /** As text a date is less than its midnight. That changes whether a time is after it, but not whether it is before. */
     private void requireNoMidnightAfter(Expression time, Expression bound) {
         if (sourceOf(time).filter(source -> source.mark().hasMidnight()).isPresent()
                 && isConstantIn("0000-00-00", bound)) {

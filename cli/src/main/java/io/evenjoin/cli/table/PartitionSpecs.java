@@ -5,7 +5,6 @@ import static scala.jdk.javaapi.CollectionConverters.asScala;
 import io.evenjoin.cli.schema.EmptyColumns;
 import io.evenjoin.cli.schema.NumbersAsText;
 import io.evenjoin.cli.schema.TextMark;
-import io.evenjoin.cli.schema.TextValues;
 import io.evenjoin.cli.text.CsvColumn;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -38,9 +37,6 @@ final class PartitionSpecs {
      */
     private static final Pattern SORTABLE =
             Pattern.compile("\\p{L}[\\p{L}_-]*0+|0+|0000(0000)?([-_T :][QW]?0+)+(\\.0+)?Z?");
-
-    /** As pandas and Arrow name a time. No constant that a person writes has that form. */
-    private static final Pattern TIME_WITH_FRACTION = Pattern.compile("\\d{4}-\\d\\d-\\d\\d [\\d:]{8}\\.\\d+Z?");
 
     private PartitionSpecs() {}
 
@@ -79,20 +75,14 @@ final class PartitionSpecs {
         List<String> values = table.firstInEachFolder().stream()
                 .flatMap(file -> PartitionColumn.valueIn(table.foldersOf(file).get(level)).stream())
                 .toList();
-        return values.stream().allMatch(TIME_WITH_FRACTION.asMatchPredicate())
-                ? CsvColumn.markOfTimes(values)
-                : Optional.of(TextMark.UNKNOWN).filter(any -> mayBeMisordered(values));
-    }
-
-    private static boolean mayBeMisordered(List<String> values) {
-        TextValues texts = new TextValues();
-        values.forEach(texts::add);
         List<String> shapes = values.stream()
                 .map(value -> value.replaceAll("\\d", "0"))
                 .distinct()
                 .toList();
-        return texts.mayBeNumbers()
-                && !(shapes.size() == 1 && SORTABLE.matcher(shapes.get(0)).matches());
+        Optional<TextMark> mark = CsvColumn.markOf(values);
+        return shapes.size() == 1 && SORTABLE.matcher(shapes.get(0)).matches()
+                ? mark.filter(found -> found.timeForms().size() == 1).map(TextMark::sortable)
+                : mark;
     }
 
     private static PartitionPath partition(Path folder, List<String> names, StructField[] columns) {

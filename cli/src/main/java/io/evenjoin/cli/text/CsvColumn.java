@@ -3,7 +3,6 @@ package io.evenjoin.cli.text;
 import io.evenjoin.cli.schema.EmptyColumns;
 import io.evenjoin.cli.schema.NumbersAsText;
 import io.evenjoin.cli.schema.TextMark;
-import io.evenjoin.cli.schema.TextValues;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.HashSet;
@@ -38,12 +37,12 @@ public final class CsvColumn {
 
     private final Matcher number = NUMBER.matcher("");
     private final NumberRange numbers = new NumberRange();
-    private final TextValues texts = new TextValues();
 
     /** DOUBLE stands for any number. */
     private DataType kind = DataTypes.NullType;
 
     private boolean hasEmptyText;
+    private boolean hasDigit;
     private boolean hasMidnight;
 
     /** The number of digits, if each value has only digits and equally many. Otherwise -1, or 0 before the first. */
@@ -51,6 +50,8 @@ public final class CsvColumn {
 
     /** Up to two forms of its ISO times. */
     private final Set<String> spellings = new HashSet<>();
+
+    private final Set<String> timeForms = new HashSet<>();
 
     /** The type of a date or timestamp in ISO 8601, and STRING for any other text. */
     static DataType timeType(String value) {
@@ -64,8 +65,8 @@ public final class CsvColumn {
         return parts.group("zone") == null ? DataTypes.TimestampNTZType : DataTypes.TimestampType;
     }
 
-    /** The mark of these ISO times as text. If all are midnights, a DATE keeps them too. */
-    public static Optional<TextMark> markOfTimes(List<String> values) {
+    /** The mark of these values as text. If all are midnights, a DATE keeps them too. */
+    public static Optional<TextMark> markOf(List<String> values) {
         CsvColumn column = new CsvColumn();
         values.forEach(column::add);
         Set<String> exactTypes = new HashSet<>(TYPES_THAT_KEEP.getOrDefault(column.kind, Set.of()));
@@ -76,7 +77,10 @@ public final class CsvColumn {
     }
 
     void add(String value) {
-        texts.add(value);
+        hasDigit = hasDigit || value.chars().anyMatch(Character::isDigit);
+        if (timeForms.size() < 2 && TextMark.looksLikeATime(value)) {
+            timeForms.add(TextMark.spellingOf(value));
+        }
         hasEmptyText |= value.isEmpty();
         includeWidth(width >= 0 && StringUtils.containsOnly(value, "0123456789") ? value.length() : -1);
         if (kind instanceof StringType || value.isEmpty()) {
@@ -99,7 +103,8 @@ public final class CsvColumn {
     void add(CsvColumn other) {
         numbers.add(other.numbers);
         include(other.kind);
-        texts.add(other.texts);
+        hasDigit |= other.hasDigit;
+        other.timeForms.stream().filter(any -> timeForms.size() < 2).forEach(timeForms::add);
         other.spellings.stream().filter(any -> spellings.size() < 2).forEach(spellings::add);
         includeWidth(other.width);
         hasMidnight |= other.hasMidnight;
@@ -123,15 +128,22 @@ public final class CsvColumn {
         return (kind.equals(DataTypes.DoubleType) ? mark(numbers.exactTypes()) : markAsText())
                 .map(mark -> width > 0
                         ? new TextMark(
-                                mark.likelyType(), mark.exactTypes(), Optional.of("0".repeat(width)), false, Map.of())
+                                mark.likelyType(),
+                                mark.exactTypes(),
+                                Optional.of("0".repeat(width)),
+                                false,
+                                Set.of(),
+                                Map.of())
                         : mark);
     }
 
     private Optional<TextMark> mark(Set<String> exactTypes) {
         Optional<String> spelling =
                 spellings.stream().findAny().filter(any -> spellings.size() == 1 && !(kind instanceof StringType));
-        return texts.mayBeNumbers()
-                ? Optional.of(new TextMark(type().sql(), exactTypes, spelling, hasMidnight, Map.of()))
+        // The manifest records the mark, which must not depend on the forms that came first.
+        Set<String> forms = timeForms.size() < 2 ? Set.copyOf(timeForms) : Set.of("one", "another");
+        return hasDigit
+                ? Optional.of(new TextMark(type().sql(), exactTypes, spelling, hasMidnight, forms, Map.of()))
                 : Optional.empty();
     }
 

@@ -4,12 +4,9 @@ import static io.evenjoin.core.error.ErrorCode.INCOMPARABLE_KEYS;
 import static io.evenjoin.core.error.ErrorCode.UNREADABLE_COLUMN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.Test;
@@ -34,7 +31,10 @@ class InferredTextTest extends InputFixture {
                 "Jan-27\nFeb-27",
                 "USD9.50\nUSD10.50",
                 "unknown\npending\nlost\n9\n10",
-                "unknown\n9\n10"
+                "unknown\n9\n10",
+                "10\nunknown\npending",
+                "Q4-2026\nQ1-2027",
+                "Acme\n3M\n7-Eleven"
             })
     void isNotOrdered(String values) throws IOException {
         for (Path file :
@@ -45,46 +45,17 @@ class InferredTextTest extends InputFixture {
     }
 
     @Test
-    void aFewQuantitiesAmongWordsAreNotOrderedAsText() throws IOException {
-        Path file = save("t.csv", "v\n9 kg\n10 kg\nunknown\nunknown\n");
-
-        assertRefused(() -> rows(read(file).where("v < '9 kg'")), UNREADABLE_COLUMN, "'v'");
-    }
-
-    @Test
-    @KnownBug("K18")
-    void aLoneFigureAmongWordsIsNotOrderedAsText() throws IOException {
-        Path file = save("t.csv", "v\n10\nunknown\npending\n");
-        assertRefused(() -> rows(read(file).where("v < '9'")), UNREADABLE_COLUMN, "'v'");
-    }
-
-    @Test
-    void namesAreOrdered() throws IOException {
-        assertThat(rows(read(save("t.csv", "v\nAcme\n3M\n7-Eleven\n")).selectExpr("max(v)")))
-                .isEqualTo("[Acme]");
+    void textWithoutADigitIsOrdered() throws IOException {
+        assertThat(rows(read(save("t.csv", "v\nAcme\nZeta\n")).selectExpr("max(v)")))
+                .isEqualTo("[Zeta]");
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "00000000-0000-4000-8000-000000000001\n550e8400-e29b-41d4-a716-446655440000",
-                "01ARZ3NDEKTSV4RRFFQ69G5FAV\n507f1f77bcf86cd799439011",
-                "A1\nSKU-00123\nuser_1234567",
-                "1984\nDune\nEmma",
-                "2027-01-05\n2027-01-10",
-                "2027-01-05T09:05:00.000Z\n2027-01-05T10:15:00.500Z"
-            })
-    void idsCodesAndIsoTimesAreOrdered(String values) throws IOException {
+    @ValueSource(strings = {"2027-01-05\n2027-01-10", "2027-01-05T09:05:00.000Z\n2027-01-05T10:15:00.500Z"})
+    void isoTimesAreOrdered(String values) throws IOException {
         Path file = save("t.json", values.replaceAll(".+", "{\"v\": \"$0\", \"in\": [{\"v\": \"$0\", \"n\": \"9\"}]}"));
         String last = values.substring(values.lastIndexOf('\n') + 1);
         assertThat(rows(read(file).selectExpr("max(v)", "max(in[0].v)"))).isEqualTo("[" + last + "," + last + "]");
-    }
-
-    @Test
-    void aFewFiguresAmongManyTitlesAreOrdered() throws IOException {
-        String titles = IntStream.range(1, 50).mapToObj("z"::repeat).collect(Collectors.joining("\n"));
-        assertThat(rows(read(save("t.csv", "v\n1984\n300\n" + titles)).selectExpr("min(v)")))
-                .isEqualTo("[1984]");
     }
 
     @Test
@@ -216,7 +187,7 @@ class InferredTextTest extends InputFixture {
     }
 
     @Test
-    void onlyAMidnightItselfIsRefusedEqualityWithItsDate() throws IOException {
+    void aMidnightIsRefusedEqualityWithItsDate() throws IOException {
         Dataset<Row> table = read(save("utc=2027-01-05%2000%3A00%3A00.000000000Z/t.json", """
                                 {"k": 1, "e": {"day": "2027-01-05T00:00:00"}, "until": "2027-01-05T00:00:00"}
                                 {"k": 2, "e": {"day": "2027-01-06T00:00:00"}, "until": "9999-12-31"}
@@ -228,9 +199,47 @@ class InferredTextTest extends InputFixture {
         assertRefused(() -> rows(table.where("e.day = '2027-01-05'")), UNREADABLE_COLUMN, "midnight");
         assertRefused(() -> rows(derived.where("copy = '2027-01-05'")), UNREADABLE_COLUMN, "midnight");
         assertThat(rows(derived.where("computed = '2027-01-05'").select("k"))).isEqualTo("[1]");
-        assertThat(rows(table.where("until = '9999-12-31' AND utc = DATE '2027-01-05'")
-                        .select("k")))
-                .isEqualTo("[2]");
+        assertThat(rows(table.where("utc = DATE '2027-01-05'").select("k"))).isEqualTo("[1][2]");
+    }
+
+    @Test
+    void aTimeIsTestedForEqualityOnlyInItsOwnForm() throws IOException {
+        Path file = save("t.json", """
+                {"at": "2027-01-05T09:00:00", "same": "2027-01-05T09:00:00", "blank": "2027-01-05 09:00:00", \
+                 "midnight": "2027-01-05T00:00:00", "day": "2027-01-05", "us": "1/5/2027", "mixed": "2027-01-05", \
+                 "typed": "2027-01-05 09:00:00", "none": null}
+                {"mixed": "2027-01-05T00:00:00"}""");
+        read(file, "schema=typed STRING").createOrReplaceTempView("t");
+
+        for (String wrong : List.of(
+                "at = '2027-01-05 09:00:00'",
+                "trim(at) <> '2027-01-05 09:00:00'",
+                "at IN ('2027-01-05T09:00:00', '2027-01-05 10:00:00')",
+                "at <=> blank",
+                "at = typed",
+                "midnight = day",
+                "us = '01/05/2027'",
+                "mixed = '2027-01-05'",
+                "nullif(at, blank) IS NULL",
+                "array_contains(array(at), blank)",
+                "at IN (SELECT blank FROM t)",
+                "EXISTS (SELECT at FROM t EXCEPT SELECT blank FROM t)")) {
+            assertRefused(() -> rows(spark.sql("SELECT 1 FROM t WHERE " + wrong)), UNREADABLE_COLUMN, "other spelling");
+        }
+        for (String right : List.of(
+                "at = '2027-01-05T09:00:00'",
+                "at = same",
+                "at = TIMESTAMP '2027-01-05 09:00:00'",
+                "at NOT IN ('', 'unknown') OR at = NULL OR at = none",
+                "nullif(at, '') = same",
+                "us = '1/5/2027'",
+                "left(at, 10) = day",
+                "timestamp(at) = timestamp(blank)",
+                "at IN (SELECT same FROM t)")) {
+            assertThat(rows(spark.sql("SELECT 1 FROM t WHERE " + right)))
+                    .as(right)
+                    .isEqualTo("[1]");
+        }
     }
 
     @ParameterizedTest

@@ -20,10 +20,10 @@ class TimesOfOtherWritersTest extends InputFixture {
     private static final String NOT_REFUSED = "Expecting code to raise a throwable";
 
     @Test
-    @KnownBug(value = "times-of-other-writers", symptom = NOT_REFUSED)
     void aFoldersTimeIsNotTestedForEqualityWithAnotherSpelling() throws IOException {
-        save("at=2027-01-05%2009%3A00%3A00.000000/t.csv", "k\n1\n");
+        save("at=2027-01-05%2009%3A00%3A00.000000/iso=2027-01-05T09%3A00%3A00/t.csv", "k\n1\n");
 
+        assertRefused(() -> rows(read(folder).where("iso = '2027-01-05 09:00:00'")), UNREADABLE_COLUMN, "'iso'");
         assertRefused(() -> rows(read(folder).where("at = '2027-01-05 09:00:00'")), UNREADABLE_COLUMN, "'at'");
     }
 

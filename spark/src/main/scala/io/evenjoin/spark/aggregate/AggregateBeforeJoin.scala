@@ -2,7 +2,7 @@ package io.evenjoin.spark.aggregate
 
 import io.evenjoin.spark.evidence.ShuffleSizes
 import io.evenjoin.spark.packed.PackedRelation
-import io.evenjoin.spark.plan.{ExactAggregate, TagSharedSides, WholeStatements}
+import io.evenjoin.spark.plan.{ComparedSums, TagSharedSides, WholeStatements}
 import org.apache.spark.sql.catalyst.expressions.{Alias, Expression, RowOrdering, SessionWindow, SubqueryExpression}
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Count}
 import org.apache.spark.sql.catalyst.optimizer.DecimalAggregates
@@ -32,7 +32,7 @@ object AggregateBeforeJoin extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan match {
     // Spark turns it into a join of the outer query, and may then drop or filter parts of it. Our nodes would prevent that.
     case subquery: Subquery if subquery.correlated => plan
-    // Only the main query shows whether a sum of doubles is compared with another use of itself, and must be exact.
+    // Only the main query shows whether a sum of doubles is compared with another use of itself, and must not be split.
     case _: Subquery => rewrite(plan, isUnshared, !addsDoubles(_))
     case _ => rewrite(withSumsOfSubqueries(plan), if (plan.subqueriesAll.exists(TagSharedSides.mayDiffer)) isUnshared else isJoinOrPacked)
   }
@@ -41,7 +41,7 @@ object AggregateBeforeJoin extends Rule[LogicalPlan] {
   private def isUnshared(source: LogicalPlan): Boolean = isJoinOrPacked(source) && !TagSharedSides.mayDiffer(source)
 
   private def addsDoubles(aggregate: Aggregate): Boolean = aggregate.aggregateExpressions.exists(_.exists {
-    case call: AggregateExpression => ExactAggregate.addsDoubles(call.aggregateFunction)
+    case call: AggregateExpression => ComparedSums.addsDoubles(call.aggregateFunction)
     case _ => false
   })
 

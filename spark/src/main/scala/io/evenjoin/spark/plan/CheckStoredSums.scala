@@ -14,7 +14,7 @@ import org.apache.spark.sql.execution.{ColumnarRule, FilterExec, SparkPlan}
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 
 /**
- * Stops a stream whose checkpoint has the state of an [[ExactAggregate]], which version 0.3.0 stored for compared sums. Spark's
+ * Stops a stream whose checkpoint has the state of the exact sums that version 0.3.0 used for compared ones. Spark's
  * own sum would take the place and length of those bytes for a double. That version chose the form for each micro-batch, and
  * Spark records only the first one's schema. So the rows are checked as well as the schema.
  */
@@ -43,7 +43,7 @@ private[spark] object CheckStoredSums extends ColumnarRule {
   private def storesSumsAndNoObjects(query: LogicalPlan): Boolean = {
     val functions = query.collect { case aggregate: Aggregate if aggregate.isStreaming => aggregate.expressions }.flatten
       .flatMap(_.collect { case function: AggregateFunction => function })
-    functions.exists(ExactAggregate.addsDoubles) && functions.forall(_.isInstanceOf[DeclarativeAggregate]) &&
+    functions.exists(ComparedSums.addsDoubles) && functions.forall(_.isInstanceOf[DeclarativeAggregate]) &&
       !query.exists(_.output.exists(_.name == "buf"))
   }
 
@@ -51,7 +51,7 @@ private[spark] object CheckStoredSums extends ColumnarRule {
     override def apply(plan: SparkPlan): SparkPlan = {
       val sums = AttributeSet(plan.collect {
         case aggregate: BaseAggregateExec if aggregate.logicalLink.exists(_.getTagValue(Compared).nonEmpty) =>
-          aggregate.aggregateExpressions.map(_.aggregateFunction).filter(ExactAggregate.addsDoubles).map(_.inputAggBufferAttributes.head)
+          aggregate.aggregateExpressions.map(_.aggregateFunction).filter(ComparedSums.addsDoubles).map(_.inputAggBufferAttributes.head)
       }.flatten)
       if (sums.isEmpty) plan else plan.transformUp {
         // By name, since these operators' package differs between lines of Spark.

@@ -32,7 +32,7 @@ private[plan] final case class Use(operator: Int, child: LogicalPlan, windowColu
 
 /**
  * Finds the operators that a query with a join has more than once, and whose result depends on the order of their rows: a
- * `first`, a window with ties, a limit, or a compared sum that cannot be exact. It runs before the optimizer, which would prune and
+ * `first`, a window with ties, a limit, or a compared sum of doubles. It runs before the optimizer, which would prune and
  * filter each use in its own way. [[ComputeOnce]] takes the marks away again.
  */
 object MarkUses extends Rule[LogicalPlan] {
@@ -49,7 +49,7 @@ object MarkUses extends Rule[LogicalPlan] {
     private type Form = (LogicalPlan, Seq[DataType], Seq[Int])
 
     private val lineage: ColumnLineage = new ColumnLineage(plan)
-    private val hasInexactSum: LogicalPlan => Boolean = MakeComparedSumsExact.keepsASum(plan)
+    private val hasComparedSum: LogicalPlan => Boolean = ComparedSums.hasOne(plan)
     private val seen: mutable.Set[Form] = mutable.Set.empty
     private val numbers: mutable.Map[Form, Int] = mutable.Map.empty
     private val tables: IdentityHashMap[AnyRef, Int] = new IdentityHashMap
@@ -89,7 +89,7 @@ object MarkUses extends Rule[LogicalPlan] {
 
     private def dependsOnOrder(node: LogicalPlan): Boolean = node match {
       case unique: Deduplicate => !unique.outputSet.subsetOf(AttributeSet(unique.keys))
-      case _ => TagPickedRows.picks(node) || hasInexactSum(node)
+      case _ => TagPickedRows.picks(node) || hasComparedSum(node)
     }
 
     private def inlined(node: LogicalPlan): LogicalPlan = node.transformUpWithSubqueries {

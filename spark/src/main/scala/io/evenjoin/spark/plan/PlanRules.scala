@@ -13,7 +13,7 @@ private[spark] object PlanRules {
     extensions.injectResolutionRule(_ => ResolveHints)
     extensions.injectCheckRule(spark => CheckStoredSums.checkSchema(spark))
     extensions.injectPreCBORule(_ => CopySubquery)
-    extensions.injectPreCBORule(_ => UnlessOff(MakeComparedSumsExact))
+    extensions.injectPreCBORule(_ => UnlessOff(ComparedSums))
     extensions.injectPreCBORule(_ => UnlessOff(TagDemands))
     extensions.injectPreCBORule(_ => UnlessOff(TagSharedSides))
     extensions.injectPreCBORule(_ => UnlessOff(TagPickedRows))

@@ -88,11 +88,11 @@ object TagPickedRows extends Rule[LogicalPlan] with PredicateHelper {
     case _ => false
   }
 
-  /** The last digits of a sum are left to [[MakeComparedSumsExact]]. */
+  /** The last digits of a sum are left to [[ComparedSums]]. */
   private def treatsRowsAlike(function: AggregateFunction): Boolean = function match {
     case _: Sum | _: Average | _: BitAggregate | _: HyperLogLogPlusPlus | _: PercentileBase => true
     case _: PivotFirst | _: BloomFilterAggregate => true
-    case _ => TagSharedSides.ignoresOrder(function) || ExactAggregate.addsDoubles(function)
+    case _ => TagSharedSides.ignoresOrder(function) || ComparedSums.addsDoubles(function)
   }
 
   /** Spark computes other functions beside several `DISTINCT` ones in a lower aggregate, and passes each result on by a `first`. */

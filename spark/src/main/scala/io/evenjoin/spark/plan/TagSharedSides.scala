@@ -187,7 +187,7 @@ object TagSharedSides extends Rule[LogicalPlan] {
   }
 
   private[plan] def ignoresOrder(function: AggregateFunction): Boolean = function match {
-    case _: Count | _: ExactAggregate => true
+    case _: Count => true
     case _: Min | _: Max => SinceSpark40.isBinaryStable(function.dataType)
     case _: Sum => function.dataType != DoubleType && function.dataType != FloatType
     case _ => false

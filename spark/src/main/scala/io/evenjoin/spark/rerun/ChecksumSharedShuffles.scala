@@ -1,6 +1,6 @@
 package io.evenjoin.spark.rerun
 
-import io.evenjoin.spark.plan.{ExactAggregate, TagSharedSides}
+import io.evenjoin.spark.plan.{ComparedSums, TagSharedSides}
 import io.evenjoin.spark.scan.ScannedFiles
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -52,7 +52,7 @@ final case class ChecksumRowsExec(child: SparkPlan) extends RowCheckExec {
     var found = AttributeSet.empty
     child.foreachUp { node =>
       val sums = Seq(node).collect { case aggregate: BaseAggregateExec => aggregate.aggregateExpressions }.flatten
-        .filter(each => ExactAggregate.addsDoubles(each.aggregateFunction))
+        .filter(each => ComparedSums.addsDoubles(each.aggregateFunction))
       if (sums.nonEmpty && (!logical(node).exists(TagSharedSides.isUsedAgain) || roundsItsSums(node)))
         found ++= AttributeSet(sums.flatMap(_.aggregateFunction.inputAggBufferAttributes))
       if (sums.nonEmpty && isUsedOnce(node)) found ++= AttributeSet(sums.map(_.resultAttribute))
@@ -67,7 +67,7 @@ final case class ChecksumRowsExec(child: SparkPlan) extends RowCheckExec {
 
   private def hidesLastDigits(value: Expression): Boolean = value match {
     case _: RoundBase => true
-    case function: AggregateFunction => !ExactAggregate.addsDoubles(function)
+    case function: AggregateFunction => !ComparedSums.addsDoubles(function)
     case _ => value.children.forall(hidesLastDigits)
   }
 

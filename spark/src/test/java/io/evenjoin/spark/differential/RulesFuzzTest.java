@@ -24,7 +24,6 @@ class RulesFuzzTest {
     private static final int CASES = 8;
     private static final List<String> REWRITES = List.of(
             "greatest(",
-            "exact_",
             "ComputedOnce",
             "EvenJoinAggregate",
             "ChecksumRows",

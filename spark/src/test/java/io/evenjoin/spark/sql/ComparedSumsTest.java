@@ -10,7 +10,6 @@ import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.types.DataTypes;
@@ -23,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A sum of doubles equals another use of itself. Each use is computed apart here, and gets its rows in another order. */
+/** A sum of doubles equals another use of itself, though each computation of its table gives the rows in another order. */
 class ComparedSumsTest {
     private static final int GROUPS = 30;
     private static final List<String> FUNCTIONS = List.of(
@@ -75,11 +74,22 @@ class ComparedSumsTest {
                 "SELECT k, s FROM sums INTERSECT SELECT k, s FROM sums",
                 "SELECT k, s FROM sums UNION SELECT k, s FROM sums JOIN range(99) ON k = id",
                 "SELECT id FROM sums JOIN range(30) ON k = 7 + id DIV 30 WHERE s = (SELECT max(s) FROM sums WHERE k = 7)",
-                "SELECT DISTINCT k FROM (SELECT k, sum(y) OVER (PARTITION BY k) other FROM t) JOIN sums USING (k, other)",
-                "WITH c AS (SELECT k, sum(DISTINCT y) s FROM t GROUP BY k) SELECT k FROM c JOIN c d USING (k, s)",
-                "WITH c AS (SELECT k, sum(y) s FROM t WHERE rand() < k + 1 GROUP BY k) SELECT k FROM c JOIN c d USING (k, s)"
+                "WITH c AS (SELECT k, sum(DISTINCT y) s FROM t GROUP BY k) SELECT k FROM c JOIN c d USING (k, s)"
             })
     void noGroupIsLost(String query) {
+        assertThat(spark.sql(query).collectAsList()).hasSize(GROUPS);
+    }
+
+    /** Stock Spark loses such groups too. */
+    @ParameterizedTest
+    @KnownBug(value = "sums-computed-apart", symptom = "Expected size")
+    @ValueSource(
+            strings = {
+                "SELECT DISTINCT k FROM (SELECT k, sum(y) OVER (PARTITION BY k) other FROM t) JOIN sums USING (k, other)",
+                "WITH c AS (SELECT k, sum(y) s FROM t WHERE rand() < k + 1 GROUP BY k) SELECT k FROM c JOIN c d USING (k, s)",
+                "SELECT f FROM (SELECT k, sum(y) s, first(y) f FROM t GROUP BY k) JOIN (SELECT k, sum(y) s FROM t GROUP BY k) USING (k, s)"
+            })
+    void norIfItsUsesAreSpeltApart(String query) {
         assertThat(spark.sql(query).collectAsList()).hasSize(GROUPS);
     }
 
@@ -92,14 +102,14 @@ class ComparedSumsTest {
         List<Row> sparks = spark.sql(all.replace("FROM t", "FROM (SELECT * FROM t SORT BY x DESC)") + " ORDER BY k")
                 .collectAsList();
 
-        List<Row> exact =
+        List<Row> both =
                 spark.sql("(%s) INTERSECT (%1$s) ORDER BY k".formatted(all)).collectAsList();
 
-        assertThat(exact).hasSize(GROUPS);
+        assertThat(both).hasSize(GROUPS);
         for (int group = 0; group < GROUPS; group++) {
             for (int i = 0; i < FUNCTIONS.size(); i++) {
                 Double expected = sparks.get(group).getAs(i);
-                var found = assertThat(exact.get(group).<Double>getAs(i)).as("%s of group %d", FUNCTIONS.get(i), group);
+                var found = assertThat(both.get(group).<Double>getAs(i)).as("%s of group %d", FUNCTIONS.get(i), group);
                 if (expected != null && Double.isFinite(expected)) {
                     found.isCloseTo(expected, withinPercentage(1e-8));
                 } else {
@@ -109,80 +119,7 @@ class ComparedSumsTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"CODEGEN_ONLY", "NO_CODEGEN"})
-    void anArgumentIsNotEvaluatedForRowsThatItsFilterDrops(String evaluation) {
-        spark.conf().set("spark.sql.ansi.enabled", true);
-        spark.conf().set("spark.sql.codegen.factoryMode", evaluation);
-        spark.conf().set("spark.sql.codegen.wholeStage", evaluation.equals("CODEGEN_ONLY"));
-        String sums = "SELECT sum(6D / id) FILTER (WHERE id > 0), var_pop(id) FROM range(0, 4, 1, 2)";
-
-        Dataset<Row> both = spark.sql(sums + " INTERSECT " + sums);
-
-        assertThat(both.collectAsList()).hasToString("[[11.0,1.25]]");
-        assertThat(both.queryExecution().executedPlan().toString().split("Initial Plan", -1)[0])
-                .contains("partial_exact_sum")
-                .doesNotContain("ObjectHashAggregate", "SortAggregate");
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            sum(x), avg(x) FROM far GROUP BY k                                 | spark.sql.adaptive.enabled | true
-            sum(x), avg(x) FROM far GROUP BY k                                 | spark.sql.adaptive.enabled | false
-            sum(x), avg(x) FROM far GROUP BY k                                 | spark.sql.codegen.wholeStage | false
-            sum(x), avg(x), count(x), covar_pop(x, k) FROM far GROUP BY k      | spark.sql.TungstenAggregate.testFallbackStartsAt | 1, 2
-            sum(x), avg(x) FROM far GROUP BY k                                 | spark.sql.execution.useObjectHashAggregateExec | false
-            sum(x), avg(x), max(string(x)) FROM far GROUP BY k                 | spark.sql.adaptive.enabled | true
-            sum(x), avg(x), count(DISTINCT x) FROM far GROUP BY k              | spark.sql.adaptive.enabled | true
-            sum(x) OVER (PARTITION BY k), avg(x) OVER (PARTITION BY k) FROM far | spark.sql.adaptive.enabled | true
-            """)
-    void sumsAndAveragesAreTheTrueOnesRoundedOnce(String sums, String setting, String value) {
-        spark.conf().set(setting, value);
-        spark.sql("""
-                SELECT k, explode(cast(split(terms, ' ') AS array<double>)) x FROM VALUES
-                  (0, '1e30 -1e30 1 2'), (1, '1e308 4.9e-324 -1e308'), (2, '1.5e308 1.5e308 -1.5e308'), (3, '-1.5e308 -1.5e308'),
-                  (4, '9007199254740992 1 1e-300 0'), (5, '-0.0 -0.0'), (6, 'inf 1e308 1'), (7, 'inf -inf'), (8, 'NaN 1'),
-                  (9, '0.1 0.1 0.1') v(k, terms)""").createOrReplaceTempView("far");
-
-        assertThat(spark.sql("(SELECT k, %s) INTERSECT (SELECT k, %1$s) ORDER BY k".formatted(sums))
-                        .collectAsList())
-                .map(row -> row.get(1) + " " + row.get(2))
-                .containsExactly(
-                        "3.0 0.75",
-                        "4.9E-324 0.0",
-                        "1.5E308 5.0E307",
-                        "-Infinity -1.5E308",
-                        "9.007199254740994E15 2.2517998136852485E15",
-                        "0.0 0.0",
-                        "Infinity Infinity",
-                        "NaN NaN",
-                        "NaN NaN",
-                        "0.30000000000000004 0.1");
-    }
-
-    /** Spark's own result over an infinity may depend on the order of the rows. */
-    @ParameterizedTest
-    @ValueSource(
-            strings = {"(1D, 2D); (double('inf'), 1D)", "(1D, double('NaN')); (1D, 2D)", "(double('NaN'), 1D); (2D, 1D)"
-            })
-    void aFunctionOverValuesThatAreNotFiniteHasSparksResultForSomeOrder(String rows) {
-        spark.conf().set("spark.sql.ansi.enabled", false);
-        String query =
-                "SELECT covar_pop(x, y), corr(x, y), regr_r2(y, x), regr_slope(y, x) FROM (SELECT /*+ COALESCE(1) */ * FROM VALUES %s, %s v(x, y))";
-        String[] each = rows.split(";", -1);
-        String forward = query.formatted(each[0], each[1]);
-        Row one = spark.sql(forward).head();
-        Row other = spark.sql(query.formatted(each[1], each[0])).head();
-
-        Row exact = spark.sql(forward + " INTERSECT " + forward).collectAsList().get(0);
-
-        for (int i = 0; i < exact.size(); i++) {
-            assertThat(exact.get(i)).as("function %d", i).isIn(one.get(i), other.get(i));
-        }
-    }
-
     @Test
-    @KnownBug("A6")
     void aCovarianceWhoseLastRowIsInfiniteIsSparks() {
         SparkLine.assumeAtLeast("4.3", "An infinite covariance");
         String query = "SELECT covar_pop(if(id = 1, double('inf'), 1D), 2D - id) FROM range(0, 2, 1, 1)";
@@ -192,7 +129,7 @@ class ComparedSumsTest {
     }
 
     @Test
-    void aSubquerysSumOverAJoinIsSplitOnlyIfItNeedNotBeExact() {
+    void aSubquerysSumOverAJoinIsSplitOnlyIfItIsNotCompared() {
         String totals = "WITH c AS (SELECT day, stddev(a) e, sum(sin(a)) s FROM l JOIN r USING (k) GROUP BY day) ";
         String alone = totals + "SELECT (SELECT round(max(s), 3) FROM c)";
 
@@ -206,20 +143,9 @@ class ComparedSumsTest {
         assertThat(TestSessions.sorted(spark.sql(alone))).isEqualTo(sessions.sparksRows(alone));
     }
 
-    /** The two uses are written apart, so that nothing shares their work. */
-    @ParameterizedTest
-    @ValueSource(strings = {"collect_list(y)", "first(y)", "max_by(x, y)", "any_value(string(y))"})
-    void noGroupIsLostBesideAFunctionThatPicksRows(String function) {
-        String query = """
-                SELECT f FROM (SELECT k, sum(y) s, %s f FROM t GROUP BY k)
-                JOIN (SELECT k, sum(y) s FROM t GROUP BY k) USING (k, s)""".formatted(function);
-
-        assertThat(spark.sql(query).collectAsList()).hasSize(GROUPS);
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"a.other = b.other AND a.other <> k", "same(a.other, b.other)"})
-    void norBesideATestAgainstAnIntegerOrInsideAUdf(String condition) {
+    void noGroupIsLostBesideATestAgainstAnIntegerOrInsideAUdf(String condition) {
         spark.udf().register("same", (Double one, Double other) -> one.equals(other), DataTypes.BooleanType);
 
         assertThat(spark.sql("SELECT a.s FROM sums a JOIN sums b USING (k) WHERE " + condition)
@@ -227,7 +153,7 @@ class ComparedSumsTest {
                 .hasSize(GROUPS);
     }
 
-    /** The last sum stays Spark's, since e might be a stored total. */
+    /** The two uses are spelt apart, so Spark joins their rows, in one order. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             max_by(a, b)      | true
@@ -244,19 +170,13 @@ class ComparedSumsTest {
                 .hasSize(1);
     }
 
-    /** The setting makes the aggregate spill, as its wide state does where Spark's own has room. */
-    @ParameterizedTest
-    @ValueSource(strings = {"1, 2", "9999, 9999"})
-    void aSpillChangesNoPickedRow(String spillsAt) {
+    @Test
+    void theAggregateIsSparksOwn() {
         String query = """
-                WITH c AS (SELECT k, sum(double(id)) s, first(v), first(v, true), last(v), last(v, true), any_value(id),
-                                  first(id) FILTER (WHERE id > 99), last(id) FILTER (WHERE id < 0), max_by(id, v % 3), min_by(v, id % 2),
-                                  max_by(id, if(id % 4 = 0, double('NaN'), 1D)), min_by(id, nullif(k, 2))
-                           FROM (SELECT id, id % 7 k, if(id % 5 = 0, NULL, id) v FROM range(0, 300, 1, 2)) GROUP BY k)
+                WITH c AS (SELECT id % 7 k, sum(double(id)) s, first(id), last(id), size(collect_set(id)) FROM range(0, 300, 1, 2) GROUP BY k)
                 SELECT c.* FROM c JOIN c d USING (k, s)""";
-        spark.conf().set("spark.sql.TungstenAggregate.testFallbackStartsAt", spillsAt);
 
-        assertThat(TestSessions.explain(spark, query)).contains("exact_sum").doesNotContain("SortAggregate");
+        assertThat(TestSessions.explain(spark, query)).contains("ComputedOnce", "partial_sum(", "partial_first(");
         assertThat(TestSessions.sorted(spark.sql(query))).hasSize(7).isEqualTo(sessions.sparksRows(query));
     }
 
@@ -303,7 +223,7 @@ class ComparedSumsTest {
                 "SELECT k FROM sums a JOIN sums b USING (k) WHERE a.s > b.other",
                 "SELECT k FROM sums JOIN t USING (k) WHERE s > (SELECT sum(x) FROM t)"
             })
-    void otherSumsStaySparks(String query) {
-        assertThat(TestSessions.explain(spark, query)).contains("sum(").doesNotContain("exact_sum");
+    void otherSumsAreNotComputedOnce(String query) {
+        assertThat(TestSessions.explain(spark, query)).contains("sum(").doesNotContain("ComputedOnce");
     }
 }

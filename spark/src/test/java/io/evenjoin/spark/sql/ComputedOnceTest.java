@@ -166,12 +166,12 @@ class ComputedOnceTest {
     }
 
     @Test
-    void aComparedSumBesideItIsTheTrueOne() {
+    void aComparedSumBesideItKeepsSparksDigits() {
         spark.sql("SELECT 0 k, sum(x) d, first(x) e FROM VALUES 1e30, 1D, -1e30 v(x)")
                 .createOrReplaceTempView("picked");
         String query = BOTH_USES.replace("a.e", "d, a.e");
 
-        assertThat(spark.sql(query).collectAsList()).hasToString("[[1.0,1.0E30]]");
+        assertThat(spark.sql(query).collectAsList()).hasToString("[[0.0,1.0E30]]");
         assertThat(explain(spark, query)).contains("ComputedOnce");
     }
 
@@ -218,11 +218,11 @@ class ComputedOnceTest {
     }
 
     @Test
-    void aSumThatMustKeepSparksDigitsIsComputedOnceToo() {
+    void aComparedSumIsComputedOnceToo() {
         spark.sql("SELECT k, sum(x) d, max(y) e FROM t GROUP BY k").createOrReplaceTempView("picked");
 
         assertThat(spark.sql(BOTH_USES + " WHERE a.d <> a.e").collectAsList()).hasSize(GROUPS);
-        assertThat(explain(spark, BOTH_USES)).doesNotContain("ComputedOnce");
+        assertThat(explain(spark, BOTH_USES)).contains("ComputedOnce");
     }
 
     @ParameterizedTest

@@ -46,7 +46,7 @@ public record Manifest(
     static final String HIDDEN_NAME = ".evenjoin-manifest";
 
     /** Raise it in each release that mends a wrong result, so that a repeated job computes its rows again. */
-    static final int REVISION = 3;
+    static final int REVISION = 4;
 
     private static final ObjectMapper JSON =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
