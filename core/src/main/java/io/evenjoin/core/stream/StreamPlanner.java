@@ -19,6 +19,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /**
@@ -32,10 +34,17 @@ public final class StreamPlanner {
     private static final double GATHER = 0.15;
 
     /**
-     * Encoding, compressing and writing a byte once more. A shuffle brings the rows of a key together, so that the
-     * result stores their partner once. A streamed join stores it beside each of them.
+     * Encoding, compressing and writing one more byte of the result. A shuffle brings the rows of a key together, so that
+     * the result stores their partner once. A streamed join stores it beside each of them, but keeps together the rows
+     * that were neighbours in the input.
      */
-    private static final double REPEAT = 2;
+    private static final double WRITE = 4;
+
+    /** The same for a byte in memory. */
+    private static final double REPEAT = WRITE * StoredWidth.COMPRESSED;
+
+    /** Encoding a value, however few bytes it then takes. */
+    private static final double ENCODE = 4;
 
     /** The writer's dictionaries have room for a table of so many rows, whose values then repeat as short ids. */
     private static final int DICTIONARY_ROWS = 1 << 15;
@@ -45,6 +54,9 @@ public final class StreamPlanner {
 
     /** A shuffle of fewer bytes takes a CPU second or two, so a table has nothing worth gaining. */
     private static final double MIN_BYTES = 256 << 20;
+
+    /** Below this, not even a result of several times the size matters. */
+    private static final double MIN_BYTES_TO_KEEP_ORDER = 32 << 20;
 
     private static final double NEARLY_UNIQUE = 1.25;
     private static final int MAX_PARTNERS = 16;
@@ -71,17 +83,34 @@ public final class StreamPlanner {
         tuning = spec.tuning();
     }
 
-    /** Returns the cheapest plan, if it is cheaper than the best shuffle. */
-    public Optional<StreamPlan> best(KeysFirstPlanner shuffle) {
-        if (shuffle.isTooSmallForAStage() || bytes(Side.LEFT) + bytes(Side.RIGHT) < MIN_BYTES) {
+    /**
+     * Returns the cheapest plan, if it is cheaper than the best shuffle.
+     *
+     * @param sample reads some of a side's rows. It is asked only where its answer can change the choice.
+     */
+    public Optional<StreamPlan> best(KeysFirstPlanner shuffle, Function<Side, Optional<StoredWidth>> sample) {
+        double bytes = bytes(Side.LEFT) + bytes(Side.RIGHT);
+        if (bytes < MIN_BYTES_TO_KEEP_ORDER) {
             return Optional.empty();
         }
+        double shuffleCost = shuffle.isTooSmallForAStage() || bytes < MIN_BYTES ? 0 : shuffle.leastCost();
         MatchEstimate estimate = MatchEstimate.of(spec.band(), profile);
-        return Stream.of(Side.values())
+        List<StreamPlan> plans = Stream.of(Side.values())
                 .filter(built -> mayBuild(built) && fits(built))
                 .map(built -> plan(built, estimate))
-                .min(Comparator.comparingDouble(plan -> cost(plan, estimate, shuffle)))
-                .filter(plan -> cost(plan, estimate, shuffle) < shuffle.leastCost());
+                .toList();
+        Function<Both<StoredWidth>, Optional<StreamPlan>> cheapest = widths -> {
+            ToDoubleFunction<StreamPlan> cost = plan -> cost(plan, estimate, shuffle, widths);
+            return plans.stream()
+                    .min(Comparator.comparingDouble(cost))
+                    .filter(plan -> cost.applyAsDouble(plan) < shuffleCost);
+        };
+        Both<StoredWidth> assumed = inputs.map(input -> StoredWidth.assumed(input.rowBytes()));
+        Both<StoredWidth> mostFavourable = assumed.map(width -> new StoredWidth(0, width.scattered()));
+        return cheapest.apply(assumed)
+                .or(() -> cheapest.apply(mostFavourable)
+                        .flatMap(any -> cheapest.apply(
+                                Both.of(side -> sample.apply(side).orElse(assumed.on(side))))));
     }
 
     /** Returns the plan that builds this side whatever it costs, unless the join cannot be streamed that way. */
@@ -188,8 +217,8 @@ public final class StreamPlanner {
                         * Math.max(1, rows(side) / (double) Math.max(1, sample.seenRows()));
     }
 
-    /** Returns what a plan costs beyond decoding each side once. */
-    private double cost(StreamPlan plan, MatchEstimate estimate, KeysFirstPlanner shuffle) {
+    /** Returns what a plan costs beyond decoding each side once, less what it saves in the result. */
+    private double cost(StreamPlan plan, MatchEstimate estimate, KeysFirstPlanner shuffle, Both<StoredWidth> widths) {
         Side built = plan.built();
         Side streamed = plan.streamed();
         double tables =
@@ -201,15 +230,21 @@ public final class StreamPlanner {
         double share = routedShare(built);
         double routed = bytes(built) * Math.min(1, frequentShare(heavy, built) + share)
                 + bytes(streamed) * (frequentShare(heavy, streamed) + share * matched.on(streamed));
+        double written =
+                routesUnmatched(streamed, shuffle) ? 1 : estimate.keptShares().on(streamed);
+        double scattered = spec.type().emitsPairs() || streamed == Side.LEFT
+                ? Math.max(0, written - frequentShare(profile.keys(), streamed) - share * matched.on(streamed))
+                : 0;
         return tables
                 + shuffle.testCost(streamed)
-                + (1 - share) * partnerCost(built, Both.of(side -> matched.on(side) * rows(side)))
+                + (1 - share) * partnerCost(built, Both.of(side -> matched.on(side) * rows(side)), widths.on(built))
                 + paddedKeyCost(built, estimate, shuffle)
                 + paddedKeyCost(streamed, estimate, shuffle)
                 + (shuffle.byteCost() + GATHER) * routed
                 + countingCost(streamed, shuffle)
                 + STAGE * tuning.cores()
-                - undecoded;
+                - undecoded
+                - WRITE * widths.on(streamed).savedByOrder() * rows(streamed) * scattered;
     }
 
     /**
@@ -217,16 +252,19 @@ public final class StreamPlanner {
      *
      * @param matched the rows that have a partner, apart from those of frequent keys
      */
-    private double partnerCost(Side built, Both<Double> matched) {
+    private double partnerCost(Side built, Both<Double> matched, StoredWidth width) {
         double candidates = matched.on(built.other()) * rowsPerKey(built, MAX_PARTNERS);
         double pairs = Math.max(candidates, matched.on(built));
         double rowBytes = inputs.on(built).rowBytes();
         double idBytes = Math.log(rows(built) + 1)
                 / Math.log(256)
                 * spec.columnTypes().on(built).size();
-        double repeatedBytes = rows(built) <= DICTIONARY_ROWS ? Math.min(rowBytes, idBytes) : rowBytes;
+        double repetition = Math.min(
+                REPEAT * (rows(built) <= DICTIONARY_ROWS ? Math.min(rowBytes, idBytes) : rowBytes),
+                WRITE * width.scattered()
+                        + ENCODE * spec.columnTypes().on(built).size());
         return pairs * (LOOKUP + GATHER * rowBytes)
-                + (spec.type().emitsPairs() ? REPEAT * (pairs - matched.on(built)) * repeatedBytes : 0);
+                + (spec.type().emitsPairs() ? (pairs - matched.on(built)) * repetition : 0);
     }
 
     /**
@@ -234,12 +272,15 @@ public final class StreamPlanner {
      * once. That saves nothing if the keys are few enough for a dictionary.
      */
     private double paddedKeyCost(Side side, MatchEstimate estimate, KeysFirstPlanner shuffle) {
-        boolean areRouted = spec.type().keepsUnmatched(side)
-                && shuffle.best().filter(plan -> plan.tested().on(side)).isEmpty();
         double keys = rows(side) / rowsPerKey(side, Integer.MAX_VALUE);
-        return areRouted && keys > DICTIONARY_ROWS
+        return routesUnmatched(side, shuffle) && keys > DICTIONARY_ROWS
                 ? REPEAT * (1 - estimate.keptShares().on(side)) * (rows(side) - keys) * shuffle.keyBytes()
                 : 0;
+    }
+
+    private boolean routesUnmatched(Side side, KeysFirstPlanner shuffle) {
+        return spec.type().keepsUnmatched(side)
+                && shuffle.best().filter(plan -> plan.tested().on(side)).isEmpty();
     }
 
     /** See {@link StreamLoads}. */

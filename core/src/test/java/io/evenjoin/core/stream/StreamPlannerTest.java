@@ -1,9 +1,11 @@
 package io.evenjoin.core.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.ColumnType;
+import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.filter.KeysFirstPlanner;
 import io.evenjoin.core.key.Key;
@@ -17,6 +19,8 @@ import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -36,8 +40,26 @@ class StreamPlannerTest {
         assertThat(isStreamed(3000, 60)).isTrue();
     }
 
-    /** A left join in which a fifth of the left keys has a partner. Either side fits in memory if it is narrow. */
+    @Test
+    void aLogIsStreamedIfAShuffleWouldScatterRowsThatAreAlike() {
+        assertThat(isStreamed(4, 60, side -> Optional.of(new StoredWidth(25, side.of(20, 0)))))
+                .isTrue();
+        assertThat(isStreamed(4, 60, side -> Optional.of(new StoredWidth(25, 0))))
+                .isFalse();
+    }
+
+    @Test
+    void noRowsAreSampledIfStreamingWinsAnyway() {
+        assertThat(isStreamed(1, 60, side -> fail("sampled"))).isTrue();
+    }
+
     private static boolean isStreamed(int leftRowsPerKey, double leftRowBytes) {
+        return isStreamed(leftRowsPerKey, leftRowBytes, side -> Optional.empty());
+    }
+
+    /** A left join in which a fifth of the left keys has a partner. Either side fits in memory if it is narrow. */
+    private static boolean isStreamed(
+            int leftRowsPerKey, double leftRowBytes, Function<Side, Optional<StoredWidth>> widths) {
         JoinSpec spec = new JoinSpec(
                 JoinType.LEFT,
                 Both.of(side -> List.of(ColumnType.BYTES)),
@@ -57,7 +79,7 @@ class StreamPlannerTest {
         Both<KeysFirstPlanner.Input> inputs = Both.of(side -> new KeysFirstPlanner.Input(
                 new Volume(1, side.of(leftRowBytes, 40.0)).times((double) ROWS.on(side)), 0, false));
         return new StreamPlanner(spec, profile, inputs, 1)
-                .best(new KeysFirstPlanner(spec, profile, inputs, 1 << 30))
+                .best(new KeysFirstPlanner(spec, profile, inputs, 1 << 30), widths)
                 .isPresent();
     }
 }

@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.core.stream.StoredWidth;
 import io.evenjoin.spark.execution.side.JoinInput.Coverage;
 import io.evenjoin.spark.execution.side.Measurement;
 import io.evenjoin.spark.failure.JobFailures;
@@ -25,10 +26,12 @@ import io.evenjoin.storage.scan.RowGroupSampler;
 import io.evenjoin.storage.scan.RowRange;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.Splits.FileRows;
+import io.evenjoin.storage.scan.WidthSampler;
 import io.evenjoin.storage.store.DaemonThreads;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -240,6 +243,14 @@ public final class ParquetScan {
                         .flatMap(column -> chosen.get(candidates.indexOf(column)))
                         .ifPresent(dictionary -> dictionaries.put(index, dictionary)));
         return dictionaries;
+    }
+
+    /** See {@link WidthSampler}. It leaves out the columns that Spark's reader reads. */
+    public Optional<StoredWidth> sampleWidth() {
+        List<ScanColumn> columns = ownColumns.values().stream()
+                .sorted(Comparator.comparing(ScanColumn::toString))
+                .toList();
+        return WidthSampler.of(listing.files(), rows(), columns, hadoop.value().value());
     }
 
     /** What each task reads. The rows are exact, and the bytes are estimated. */

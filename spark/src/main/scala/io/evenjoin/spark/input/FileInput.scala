@@ -1,5 +1,6 @@
 package io.evenjoin.spark.input
 
+import io.evenjoin.core.stream.StoredWidth
 import scala.jdk.CollectionConverters._
 
 import io.evenjoin.core.batch.{Batch, BatchSource, Dictionary, Volume}
@@ -57,6 +58,8 @@ private final class FileInput(side: FileSide, reader: ParquetScan) extends JoinI
   def divide(tuning: Tuning, pieces: java.util.List[Integer]): Unit = reader.divide(tuning, pieces)
 
   override def isFiltered: Boolean = !side.keepsRows
+
+  override lazy val sampleWidth: java.util.Optional[StoredWidth] = reader.sampleWidth
 
   override def isComputed: Boolean = false
 

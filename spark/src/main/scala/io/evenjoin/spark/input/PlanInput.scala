@@ -3,6 +3,7 @@ package io.evenjoin.spark.input
 import io.evenjoin.core.batch.{Batch, BatchSource, Dictionary, Volume}
 import io.evenjoin.core.key.Key
 import io.evenjoin.core.spec.Tuning
+import io.evenjoin.core.stream.StoredWidth
 import io.evenjoin.spark.execution.side.{JoinInput, Measurement}
 import io.evenjoin.spark.metrics.JoinMetrics
 import io.evenjoin.spark.nested.LeafColumns
@@ -52,6 +53,8 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
     chosen.dictionaries(columns, key, tuning)
 
   override def sizesByPartition(tuning: Tuning): java.util.Optional[java.util.List[Volume]] = chosen.sizesByPartition(tuning)
+
+  override def sampleWidth: java.util.Optional[StoredWidth] = chosen.sampleWidth
 
   override def rowBytes: java.util.OptionalDouble = chosen.rowBytes
 

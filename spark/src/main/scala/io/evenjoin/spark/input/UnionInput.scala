@@ -1,5 +1,6 @@
 package io.evenjoin.spark.input
 
+import io.evenjoin.core.stream.StoredWidth
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
@@ -59,6 +60,8 @@ private final class UnionInput private (branches: Seq[UnionInput.Branch]) extend
   }
 
   override def isFiltered: Boolean = branches.exists(_.input.isFiltered)
+
+  override def sampleWidth: java.util.Optional[StoredWidth] = branches.maxBy(_.input.storedRows).input.sampleWidth
 
   override def isComputed: Boolean = false
 

@@ -31,15 +31,33 @@ final class ColumnChunkSizes {
         return Math.max(chunk.getTotal_uncompressed_size(), chunk.getNum_values() * Integer.BYTES + valueBytes);
     }
 
-    /** The stored size of one of its data pages. The writers that do not count their pages make few. */
+    /** The stored size of one of its data pages. */
     static long dataPageBytes(ColumnMetaData chunk) {
+        return chunk.getTotal_compressed_size() / dataPages(chunk);
+    }
+
+    /** About the memory that a reader holds of it: its dictionary and one data page. */
+    static long heldBytes(ColumnMetaData chunk) {
+        long dictionaryBytes = dictionaryBytes(chunk);
+        return dictionaryBytes + (chunk.getTotal_uncompressed_size() - dictionaryBytes) / dataPages(chunk);
+    }
+
+    /** About the size of its dictionary page once that is decompressed, or zero if the footer shows none. */
+    static long dictionaryBytes(ColumnMetaData chunk) {
+        double part = (double) (chunk.getData_page_offset() - Footer.startOf(chunk))
+                / (double) Math.max(1, chunk.getTotal_compressed_size());
+        return (long) (Math.min(1, part) * (double) chunk.getTotal_uncompressed_size());
+    }
+
+    /** The writers that do not count their pages make few. */
+    private static long dataPages(ColumnMetaData chunk) {
         long pages = chunk.isSetEncoding_stats()
                 ? chunk.getEncoding_stats().stream()
                         .filter(stats -> stats.getPage_type() != PageType.DICTIONARY_PAGE)
                         .mapToLong(PageEncodingStats::getCount)
                         .sum()
                 : 1;
-        return chunk.getTotal_compressed_size() / Math.max(1, pages);
+        return Math.max(1, pages);
     }
 
     /** Whether the chunk may repeat a long value in many rows, and its footer would not show that. */

@@ -12,7 +12,6 @@ import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.RowSelector.Range;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.storage.scan.ScanColumn.Kind;
 import io.evenjoin.storage.scan.Splits.FileRows;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -31,17 +30,10 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
-import org.apache.parquet.example.data.Group;
-import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
-import org.apache.parquet.hadoop.ParquetFileWriter;
-import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
-import org.apache.parquet.io.LocalOutputFile;
-import org.apache.parquet.schema.MessageType;
-import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,10 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batch limits and corrupt files. The spark module's tests compare types and encodings with Spark's reader. */
 class SplitReaderTest {
-    private static final MessageType SCHEMA =
-            MessageTypeParser.parseMessageType("message m { required int64 id; optional binary text (STRING); }");
-    private static final List<ScanColumn> COLUMNS =
-            List.of(new ScanColumn("id", Kind.BIGINT), new ScanColumn("text", Kind.STRING));
+    private static final List<ScanColumn> COLUMNS = TwoColumns.COLUMNS;
     private static final SplitReader.Limits LIMITS = new SplitReader.Limits(4096, 1 << 20);
 
     private final Configuration hadoop = new Configuration();
@@ -407,15 +396,7 @@ class SplitReaderTest {
 
     private void write(int count, IntFunction<String> text, UnaryOperator<ExampleParquetWriter.Builder> options)
             throws IOException {
-        try (ParquetWriter<Group> writer = options.apply(ExampleParquetWriter.builder(new LocalOutputFile(file())))
-                .withType(SCHEMA)
-                .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
-                .build()) {
-            for (int id = 0; id < count; id++) {
-                Group row = new SimpleGroup(SCHEMA).append("id", (long) id);
-                writer.write(text.apply(id) == null ? row : row.append("text", text.apply(id)));
-            }
-        }
+        TwoColumns.write(file(), count, text, options);
     }
 
     private InputFile input() throws IOException {

@@ -86,7 +86,9 @@ public final class JoinPlanner {
     public JoinPlan best(Profile profile) {
         return streamed(profile, (planner, shuffle) -> switch (table) {
                     case NEVER -> Optional.empty();
-                    case AUTO -> planner.best(shuffle).filter(this::isCheapToReadAgain);
+                    case AUTO ->
+                        planner.best(shuffle, side -> inputs.get().on(side).sampleWidth())
+                                .filter(this::isCheapToReadAgain);
                     case LEFT -> planner.forced(Side.LEFT).filter(this::isCheapToReadAgain);
                     case RIGHT -> planner.forced(Side.RIGHT).filter(this::isCheapToReadAgain);
                 })

@@ -6,6 +6,7 @@ import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.core.stream.StoredWidth;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,11 @@ public interface JoinInput {
 
     /** Tells it how many rows the profile has found in each partition. It may have more partitions afterwards. */
     default void profiled(Tuning tuning, List<Long> rows) {}
+
+    /** Reads a few rows on the driver, if that is cheap, to see how compactly they can be stored. */
+    default Optional<StoredWidth> sampleWidth() {
+        return Optional.empty();
+    }
 
     /** The input's size in files, or zero if that is unknown. */
     long storedBytes();
