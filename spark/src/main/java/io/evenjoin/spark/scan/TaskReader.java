@@ -12,7 +12,6 @@ import io.evenjoin.spark.rows.RowBatcher;
 import io.evenjoin.spark.scan.ScanListing.FileRange;
 import io.evenjoin.spark.shim.TaskCounters;
 import io.evenjoin.spark.shim.TaskKill;
-import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.SplitReader;
 import java.io.Serializable;
@@ -204,7 +203,7 @@ record TaskReader(
         private final RowBatcher constants = batcher(partitionSchema);
         private final RowBatcher converted = batcher(others == null ? new StructType() : others.schema());
         private final LongConsumer rowsRead;
-        private final TaskMemory memory = TaskMemory.reserve(TaskContext.get(), 0);
+        private final ReaderMemory memory = new ReaderMemory(TaskContext.get());
         private FallbackReader.Rows otherRows;
         private final long[] positions = new long[numbersRows ? batchRows : 0];
         private long endOfRange;
@@ -222,6 +221,7 @@ record TaskReader(
                     new SplitReader.Limits(batchRows, RowBatcher.MAX_BATCH_BYTES),
                     hadoop.value().value());
             reader.limitPrefetch(prefetchBytes);
+            reader.chargeTo(memory);
         }
 
         @Override
@@ -251,9 +251,8 @@ record TaskReader(
             columns.addAll(constants.build().columns());
             leftInRange -= fromSpark.rows();
             otherBytes = fromSpark.sizeBytes(0, fromSpark.rows());
-            reserveMemory();
             rowsRead.accept(fromSpark.rows());
-            return new Batch(fromSpark.rows(), columns);
+            return charged(new Batch(fromSpark.rows(), columns));
         }
 
         /** See {@link SplitReader#skipOutside}. */
@@ -266,15 +265,18 @@ record TaskReader(
 
         /** See {@link SplitReader#late}. */
         Batch late(int[] kept, int from, int to) {
-            Batch batch = reader.late(kept, from, to);
-            reserveMemory();
+            Batch batch = charged(reader.late(kept, from, to));
             // This brings the count of bytes up to date.
             rowsRead.accept(0);
             return batch;
         }
 
-        private void reserveMemory() {
-            memory.growTo(reader.heldBytes() + otherBytes);
+        private Batch charged(Batch batch) {
+            memory.expect(reader.heldBytes() + otherBytes);
+            if (batch.rows() == 1) {
+                memory.expectRows(batch.sizeBytes(0, 1));
+            }
+            return batch;
         }
 
         private Column nextPositions(int rows) {

@@ -1,6 +1,8 @@
 package io.evenjoin.spark.shim;
 
+import io.evenjoin.core.task.Overdraft;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.TaskContext;
@@ -21,13 +23,29 @@ public final class TaskMemory extends MemoryConsumer implements AutoCloseable {
     /** Each of Spark's own consumers may have a page, or this part of the task's memory, whatever we hold. */
     private static final int LEAST_PART_OF_OTHERS = 8;
 
+    /** A batch with a larger row has no other, and exceeds the buffers of all that handle it. */
+    public static final long LARGE_ROW_BYTES = 16 << 20;
+
+    /** How many copies of a large row exist at once, in frames and in the writer's pages. See journal/waiting-for-memory.md. */
+    private static final int COPIES_OF_ROW = 6;
+
+    /** Spark leaves two fifths of the heap to what it does not manage, of which this is half. */
+    private static final Overdraft OVERDRAFT =
+            new Overdraft(Runtime.getRuntime().maxMemory() / 5, Duration.ofSeconds(10));
+
     private final Thread owner = Thread.currentThread();
+    private final TaskContext context;
     private final TaskMetrics metrics;
+
+    /** What it owes the overdraft for, and through which thread. */
+    private final Map<Object, Thread> debts = new ConcurrentHashMap<>();
+
     private long askedBytes;
     private long cededBytes;
 
     private TaskMemory(TaskContext context) {
         super(context.taskMemoryManager(), MemoryMode.ON_HEAP);
+        this.context = context;
         metrics = context.taskMetrics();
     }
 
@@ -72,6 +90,43 @@ public final class TaskMemory extends MemoryConsumer implements AutoCloseable {
         }
     }
 
+    /** The same for buffers that may be very large. If Spark refuses some, it waits until the {@link Overdraft} has room. */
+    public void await(long bytes) {
+        if (bytes > askedBytes) {
+            growTo(bytes);
+            owe(this, bytes - getUsed());
+        }
+    }
+
+    /** The same for the copies that the join and the writer make of a large row. */
+    public void awaitCopiesOf(long rowBytes) {
+        await(COPIES_OF_ROW * rowBytes);
+    }
+
+    /** The same for memory that several tasks hold together. Spark cannot charge that to any of them. */
+    public void awaitShared(Object what, long bytes) {
+        owe(what, bytes);
+    }
+
+    private void owe(Object purpose, long bytes) {
+        if (bytes <= 0) {
+            repay(purpose);
+        } else {
+            if (!Thread.currentThread().equals(debts.get(purpose))) {
+                repay(purpose);
+                debts.put(purpose, Thread.currentThread());
+            }
+            OVERDRAFT.owe(purpose, bytes, () -> TaskKill.throwIfKilled(context));
+        }
+    }
+
+    private void repay(Object purpose) {
+        Thread debtor = debts.remove(purpose);
+        if (debtor != null) {
+            OVERDRAFT.repay(debtor, purpose);
+        }
+    }
+
     /**
      * Cedes a part of the charge, though no heap, to a consumer that has next to nothing. A scan's pages may take the
      * task's whole share, and Spark's shuffle writer would then fail the task.
@@ -97,5 +152,6 @@ public final class TaskMemory extends MemoryConsumer implements AutoCloseable {
     @Override
     public void close() {
         freeMemory(getUsed());
+        debts.keySet().forEach(this::repay);
     }
 }

@@ -5,7 +5,9 @@ import io.evenjoin.core.batch.Column;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.Validate;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
 
 /** Some columns that are read in step. They decode a window of rows, and hand it out in batches of bounded size. */
@@ -62,10 +64,12 @@ final class ColumnSet {
 
     /** Where its column chunks of a row group are. */
     List<ByteSpan> spans(RowGroup group) {
+        return chunks(group).map(ByteSpan::of).toList();
+    }
+
+    Stream<ColumnMetaData> chunks(RowGroup group) {
         return sources.stream()
-                .map(source ->
-                        ByteSpan.of(group.getColumns().get(source.chunkIndex()).getMeta_data()))
-                .toList();
+                .map(source -> group.getColumns().get(source.chunkIndex()).getMeta_data());
     }
 
     /** The mean size of a row's strings and binaries in the row group, by the footer. */

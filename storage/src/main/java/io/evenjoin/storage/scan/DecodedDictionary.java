@@ -23,6 +23,12 @@ final class DecodedDictionary {
     private long valuesRead;
     private boolean translated;
 
+    /** Null unless the arrays are those of several tasks, none of which may change them. */
+    private Content shared;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    record Content(long[] entries, int size, byte[] bytes) {}
+
     /** @param job the dictionary that {@link #prepareFor} uses, or null */
     DecodedDictionary(Dictionary job) {
         this.job = job;
@@ -30,6 +36,7 @@ final class DecodedDictionary {
 
     /** Returns room for a page, which the caller fills and passes to {@link #read}. */
     ByteCursor reserve(int pageBytes) {
+        stopSharing();
         return buffer.reserve(pageBytes);
     }
 
@@ -49,7 +56,28 @@ final class DecodedDictionary {
         }
     }
 
+    /** Returns what it has just read, for other tasks. It must then {@link #use} that itself. */
+    Content content() {
+        return new Content(entries, size, bytes().clone());
+    }
+
+    void use(Content content) {
+        buffer.release();
+        shared = content;
+        entries = content.entries();
+        size = content.size();
+        translated = false;
+    }
+
+    private void stopSharing() {
+        if (shared != null) {
+            shared = null;
+            entries = new long[0];
+        }
+    }
+
     void clear() {
+        stopSharing();
         size = 0;
         valuesRead = 0;
         translated = false;
@@ -64,6 +92,7 @@ final class DecodedDictionary {
         valuesRead += values;
         if (job != null && !translated && valuesRead + values * WINDOWS_PER_CHUNK >= size) {
             translated = true;
+            entries = shared == null ? entries : entries.clone();
             translate(job, bytes(), entries, size);
         }
     }
@@ -91,7 +120,7 @@ final class DecodedDictionary {
     }
 
     byte[] bytes() {
-        return buffer.bytes();
+        return shared == null ? buffer.bytes() : shared.bytes();
     }
 
     /** Returns a copy of entries of bytes that were not translated, as a batch of one column. */
@@ -103,6 +132,6 @@ final class DecodedDictionary {
     }
 
     long heldBytes() {
-        return bytes().length + (long) Long.BYTES * entries.length;
+        return buffer.bytes().length + (shared == null || translated ? (long) Long.BYTES * entries.length : 0);
     }
 }

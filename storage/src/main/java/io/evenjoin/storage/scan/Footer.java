@@ -7,7 +7,6 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -29,12 +28,16 @@ import org.apache.parquet.format.Type;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 
-/** A Parquet file's footer, checked for consistency. */
+/** A Parquet file's footer, checked for consistency. It decodes only the column chunks that are asked for. */
 public final class Footer {
-    private final byte[] stored;
+    private final FooterIndex index;
     private final FileMetaData metadata;
+    private final List<RowGroup> rowGroups;
     private final Map<String, List<Field>> fieldsByLowerCaseName = new HashMap<>();
-    private Boolean disjoint;
+
+    /** For each of a row group's column chunks, the lower-case name of its top-level field. */
+    private final List<String> fieldOfLeaf = new ArrayList<>();
+
     private SchemaTree tree;
 
     /** A top-level field, its index in the schema, and that of its first column chunk in each row group. */
@@ -68,8 +71,13 @@ public final class Footer {
     public record Text(long pageBytes, boolean mayBeFarLarger) implements Serializable {}
 
     Footer(byte[] stored) {
-        this.stored = stored;
-        metadata = Thrift.readFooter(stored);
+        this(new FooterIndex(stored));
+    }
+
+    Footer(FooterIndex index) {
+        this.index = index;
+        metadata = index.withoutChunks();
+        rowGroups = index.newRowGroups();
         MalformedFileException.check(
                 metadata.getRow_groups().stream().allMatch(group -> group.getNum_rows() >= 0),
                 "a row group has a negative number of rows");
@@ -78,25 +86,32 @@ public final class Footer {
         MalformedFileException.check(
                 metadata.getNum_rows() == rows || metadata.getNum_rows() == 0,
                 "its row groups do not add up to its rows");
-        int leaves = 0;
+        String field = null;
         int descendantsLeft = 0;
         int schemaIndex = 0;
         for (SchemaElement element : metadata.getSchema().subList(1, metadata.getSchemaSize())) {
             schemaIndex++;
             if (descendantsLeft == 0) {
+                field = lowerCase(element.getName());
                 fieldsByLowerCaseName
-                        .computeIfAbsent(lowerCase(element.getName()), unused -> new ArrayList<>())
-                        .add(new Field(element, schemaIndex, leaves));
+                        .computeIfAbsent(field, unused -> new ArrayList<>())
+                        .add(new Field(element, schemaIndex, fieldOfLeaf.size()));
             } else {
                 descendantsLeft--;
             }
             descendantsLeft += element.getNum_children();
-            leaves += element.isSetType() ? 1 : 0;
+            if (element.isSetType()) {
+                fieldOfLeaf.add(field);
+            }
         }
     }
 
+    FooterIndex index() {
+        return index;
+    }
+
     byte[] stored() {
-        return stored;
+        return index.stored();
     }
 
     public List<SchemaElement> schema() {
@@ -109,8 +124,9 @@ public final class Footer {
 
     /** About how large these top-level fields are in each row group, once they are decoded. */
     public long[] rowGroupBytes(Collection<String> names) {
+        int[] leaves = leavesOf(names);
         return rowGroups().stream()
-                .mapToLong(group -> chunks(group, names)
+                .mapToLong(group -> chunks(group, leaves)
                         .map(ColumnChunk::getMeta_data)
                         .mapToLong(ColumnChunkSizes::decodedBytes)
                         .sum())
@@ -119,8 +135,9 @@ public final class Footer {
 
     /** What each row group has of text or binary values in these top-level fields. */
     public List<Text> rowGroupText(Collection<String> names) {
+        int[] leaves = leavesOf(names);
         return rowGroups().stream()
-                .map(group -> chunks(group, names)
+                .map(group -> chunks(group, leaves)
                         .map(ColumnChunk::getMeta_data)
                         .filter(chunk -> chunk.getType() == Type.BYTE_ARRAY)
                         .toList())
@@ -149,14 +166,23 @@ public final class Footer {
                                 .sum());
     }
 
-    static Stream<ColumnChunk> chunks(RowGroup group, Collection<String> names) {
+    /** A row group's column chunks of these top-level fields. */
+    Stream<ColumnChunk> chunks(RowGroup group, Collection<String> names) {
+        return chunks(group, leavesOf(names));
+    }
+
+    private static Stream<ColumnChunk> chunks(RowGroup group, int[] leaves) {
+        return Arrays.stream(leaves)
+                .filter(leaf -> leaf < group.getColumnsSize())
+                .mapToObj(group.getColumns()::get)
+                .filter(ColumnChunk::isSetMeta_data);
+    }
+
+    private int[] leavesOf(Collection<String> names) {
         Set<String> lowerCaseNames = names.stream().map(Footer::lowerCase).collect(toSet());
-        return group.getColumns().stream()
-                .filter(ColumnChunk::isSetMeta_data)
-                .filter(chunk -> chunk.getMeta_data().getPath_in_schema().stream()
-                        .limit(1)
-                        .map(Footer::lowerCase)
-                        .anyMatch(lowerCaseNames::contains));
+        return IntStream.range(0, fieldOfLeaf.size())
+                .filter(leaf -> lowerCaseNames.contains(fieldOfLeaf.get(leaf)))
+                .toArray();
     }
 
     /** Whether its top-level fields have exactly these names. */
@@ -181,12 +207,12 @@ public final class Footer {
 
     private FileMetaData withTrustedStatistics() {
         TrustedStatistics trusted = TrustedStatistics.of(this);
+        FileMetaData copy = Thrift.readFooter(stored());
         if (trusted == TrustedStatistics.ALL) {
-            return metadata;
+            return copy;
         }
         List<SchemaElement> leaves =
                 schema().stream().skip(1).filter(SchemaElement::isSetType).toList();
-        FileMetaData copy = metadata.deepCopy();
         for (RowGroup group : copy.getRow_groups()) {
             for (int leaf = 0; leaf < group.getColumnsSize(); leaf++) {
                 ColumnMetaData chunk = group.getColumns().get(leaf).getMeta_data();
@@ -225,7 +251,7 @@ public final class Footer {
         return source(column)
                         .filter(source -> rowGroups().stream().allMatch(group -> isReadable(group, source)))
                         .isPresent()
-                && hasDisjointChunks();
+                && index.hasDisjointChunks();
     }
 
     /** The path in this file's schema of a column that can be read. */
@@ -235,8 +261,10 @@ public final class Footer {
 
     /** The position of a column chunk's first page. */
     static long startOf(ColumnMetaData chunk) {
-        long dictionaryAt = chunk.getDictionary_page_offset();
-        long dataAt = chunk.getData_page_offset();
+        return startOf(chunk.getDictionary_page_offset(), chunk.getData_page_offset());
+    }
+
+    static long startOf(long dictionaryAt, long dataAt) {
         return dictionaryAt > 0 && dictionaryAt < dataAt ? dictionaryAt : dataAt;
     }
 
@@ -259,7 +287,7 @@ public final class Footer {
     }
 
     List<RowGroup> rowGroups() {
-        return metadata.getRow_groups();
+        return rowGroups;
     }
 
     /**
@@ -298,23 +326,6 @@ public final class Footer {
                 .mapToLong(chunk ->
                         chunk.isSetMeta_data() ? chunk.getMeta_data().getTotal_uncompressed_size() : Long.MAX_VALUE)
                 .sum();
-    }
-
-    /** A damaged offset would give one column the pages of another, and nothing in a page says whose it is. */
-    private boolean hasDisjointChunks() {
-        if (disjoint == null) {
-            List<ColumnMetaData> chunks = rowGroups().stream()
-                    .filter(group -> group.getNum_rows() > 0)
-                    .flatMap(group -> group.getColumns().stream())
-                    .filter(ColumnChunk::isSetMeta_data)
-                    .map(ColumnChunk::getMeta_data)
-                    .sorted(Comparator.comparingLong(Footer::startOf))
-                    .toList();
-            disjoint = IntStream.range(1, chunks.size())
-                    .allMatch(next -> startOf(chunks.get(next)) - startOf(chunks.get(next - 1))
-                            >= chunks.get(next - 1).getTotal_compressed_size());
-        }
-        return disjoint;
     }
 
     private static boolean isReadable(RowGroup group, Source source) {

@@ -52,11 +52,19 @@ public final class InputParquetFile implements AutoCloseable {
     private final boolean prefetches;
     private final ChunkPrefetcher prefetcher;
     private final Optional<Opened> earlier;
+    private final SharedFile shared;
+    private final GroupMemory memory;
 
     InputParquetFile(InputFile file, Configuration hadoop) {
+        this(file, hadoop, GroupMemory.UNCHARGED);
+    }
+
+    InputParquetFile(InputFile file, Configuration hadoop, GroupMemory memory) {
+        this.memory = memory;
         this.file = file;
         this.hadoop = hadoop;
         path = new Path(file.path());
+        shared = SharedFile.of(file, hadoop);
         prefetches = ChunkPrefetcher.isUsedFor(file, hadoop);
         earlier = prefetches ? OpenedObjects.find(file, hadoop) : Optional.empty();
         try {
@@ -124,13 +132,15 @@ public final class InputParquetFile implements AutoCloseable {
         MalformedFileException.check(magic.equals(MAGIC), "it does not end as Parquet files do");
         MalformedFileException.check(
                 length > 0 && length <= file.lengthBytes() - TAIL_BYTES, "its footer is longer than it is");
-        if (length > end.length - TAIL_BYTES) {
-            end = readLast((long) length + TAIL_BYTES);
-        }
-        byte[] stored = Arrays.copyOfRange(end, end.length - TAIL_BYTES - length, end.length - TAIL_BYTES);
-        Footer footer = new Footer(file.renames().applyTo(stored));
+        int footerEnd = end.length - TAIL_BYTES;
+        Footer footer = new Footer(shared.index(
+                length, Arrays.copyOfRange(end, Math.max(0, footerEnd - length), footerEnd), () -> {
+                    byte[] whole = new byte[length];
+                    read(file.lengthBytes() - TAIL_BYTES - length, whole, 0, length);
+                    return whole;
+                }));
         if (prefetches) {
-            OpenedObjects.keep(file, hadoop, new Opened(bytes.pinned(), footer.stored(), new AtomicBoolean()));
+            OpenedObjects.keep(file, hadoop, new Opened(bytes.pinned(), footer.index(), new AtomicBoolean()));
         }
         return Optional.of(footer);
     }
@@ -148,6 +158,14 @@ public final class InputParquetFile implements AutoCloseable {
             known.set(true);
         }
         return known.get();
+    }
+
+    SharedFile shared() {
+        return shared;
+    }
+
+    GroupMemory memory() {
+        return memory;
     }
 
     long lengthBytes() {

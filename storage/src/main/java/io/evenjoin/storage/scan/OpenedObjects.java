@@ -29,10 +29,9 @@ final class OpenedObjects {
      * @param status present if a stream that is opened with it can read no other version
      * @param hasVersion1Pages is set once a task has seen that
      */
-    @SuppressWarnings("ArrayRecordComponent")
-    record Opened(Optional<FileStatus> status, byte[] footer, AtomicBoolean hasVersion1Pages) {
+    record Opened(Optional<FileStatus> status, FooterIndex footer, AtomicBoolean hasVersion1Pages) {
         private long bytes() {
-            return (long) footer.length + BYTES_BESIDES_FOOTER;
+            return footer.heldBytes() + BYTES_BESIDES_FOOTER;
         }
     }
 

@@ -28,6 +28,7 @@ final class PageReader implements Pages, AutoCloseable {
     private final PageBuffer buffer = new PageBuffer();
     private final PageBuffer repetitionBuffer = new PageBuffer();
     private final PageBuffer levelBuffer = new PageBuffer();
+    private GroupMemory memory;
     private SchemaElement column;
     private ColumnMetaData chunk;
     private int repetitionBits;
@@ -99,6 +100,7 @@ final class PageReader implements Pages, AutoCloseable {
         close();
         repetitionBits = BytesUtils.getWidthFromMaxInt(maxRepetition);
         definitionBits = BytesUtils.getWidthFromMaxInt(maxDefinition);
+        memory = file.memory();
         this.column = column;
         this.chunk = chunk;
         dataPages = 0;
@@ -124,6 +126,7 @@ final class PageReader implements Pages, AutoCloseable {
             } else if (isStreamed(header)) {
                 return streamed(header, rowsSkipped);
             } else {
+                expect(header);
                 return header.getType() == PageType.DATA_PAGE
                         ? version1(header, rowsSkipped)
                         : version2(header, rowsSkipped);
@@ -252,7 +255,29 @@ final class PageReader implements Pages, AutoCloseable {
         };
     }
 
+    private void expect(PageHeader header) {
+        memory.expectPage(
+                (long) header.getCompressed_page_size() + header.getUncompressed_page_size() - buffer.bytes().length);
+    }
+
     private void readDictionary(PageHeader header) {
+        Optional<SharedDictionaries> shared = memory.shared().filter(any -> observer == null);
+        if (shared.isEmpty()) {
+            decodeDictionary(header);
+            return;
+        }
+        long unread = input.remainingBytes();
+        dictionary.use(shared.get().get(Footer.startOf(chunk), () -> {
+            decodeDictionary(header);
+            return dictionary.content();
+        }));
+        if (input.remainingBytes() == unread) {
+            input.skip(header.getCompressed_page_size());
+        }
+    }
+
+    private void decodeDictionary(PageHeader header) {
+        expect(header);
         ByteCursor page = content(header, dictionary.reserve(header.getUncompressed_page_size()));
         dictionary.read(column, page, header.getDictionary_page_header().getNum_values());
     }

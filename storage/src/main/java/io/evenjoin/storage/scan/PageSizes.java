@@ -109,7 +109,7 @@ public final class PageSizes {
         List<Measured> measured = new ArrayList<>();
         for (int index : indexes) {
             RowGroup group = footer.rowGroups().get(index);
-            List<ColumnChunk> chunks = Footer.chunks(group, fields).toList();
+            List<ColumnChunk> chunks = footer.chunks(group, fields).toList();
             long statedBytes = statedBytes(chunks);
             List<Volume> parts = parts(group, chunks);
             if (parts.size() > 1 || Math.round(parts.get(0).bytes()) != statedBytes) {
@@ -120,7 +120,7 @@ public final class PageSizes {
     }
 
     private Stream<ByteSpan> spansToRead(RowGroup group) {
-        List<ColumnChunk> chunks = Footer.chunks(group, fields).toList();
+        List<ColumnChunk> chunks = footer.chunks(group, fields).toList();
         Predicate<ColumnChunk> isWide = wideAmong(chunks);
         return chunks.stream()
                 .filter(chunk ->

@@ -10,6 +10,7 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.Validate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.format.RowGroup;
@@ -30,6 +31,7 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
     private final ColumnSet late;
     private final ScatteredRows scattered;
     private long prefetchBytes = ChunkPrefetcher.SMALL_BUDGET_BYTES;
+    private GroupMemory memory = new GroupMemory(ScanMemory.UNCHARGED, this::heldBytes);
     private long leftInSplit;
 
     private InputFile opened;
@@ -73,6 +75,11 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
     /** Sets the budget of the {@link ChunkPrefetcher}, which holds at most half as much again. */
     public void limitPrefetch(long bytes) {
         prefetchBytes = bytes;
+    }
+
+    /** Call it before the first batch. */
+    public void chargeTo(ScanMemory charges) {
+        memory = new GroupMemory(charges, this::heldBytes);
     }
 
     @Override
@@ -194,6 +201,11 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
         long rows = Math.min(leftInRange, group.getNum_rows() - rowsToSkip);
         early.openGroup(group, rowsToSkip, rows);
         late.openGroup(group, rowsToSkip, rows);
+        memory.enter(
+                file,
+                group,
+                Stream.concat(early.chunks(group), late.chunks(group)).toList(),
+                rows);
         leftInRange -= rows;
         rowsToSkip = 0;
         return group;
@@ -216,7 +228,7 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
     private void openFile(RowRange range) {
         closeFile();
         opened = null;
-        file = new InputParquetFile(range.file(), hadoop);
+        file = new InputParquetFile(range.file(), hadoop, memory);
         footer = file.footer()
                 .filter(found -> Arrays.stream(found.rowGroupRows()).sum() == range.fileRows())
                 .orElseThrow(() -> file.changed(null));
@@ -235,6 +247,7 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
 
     @Override
     public void close() {
+        memory.leave();
         early.close();
         late.close();
         decompressor.close();

@@ -18,8 +18,15 @@ final class Thrift {
     private Thrift() {}
 
     static FileMetaData readFooter(byte[] stored) {
+        return readInFooter(new FileMetaData(), stored, 0, stored.length);
+    }
+
+    static <T extends TBase<?, ?>> T readInFooter(T structure, byte[] footer, int from, int to) {
         return read(
-                new FileMetaData(), ByteBufferInputStream.wrap(ByteBuffer.wrap(stored)), stored.length, "its footer");
+                structure,
+                ByteBufferInputStream.wrap(ByteBuffer.wrap(footer, from, to - from)),
+                to - from,
+                "its footer");
     }
 
     /** Parses a structure, and rejects any string or list in it that claims to be longer than the available bytes. */
