@@ -8,6 +8,7 @@ import io.evenjoin.spark.guard.GuardRules
 import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWriteInputs, RestateUuidFilters, StagedTableStrategy}
 import io.evenjoin.spark.input.ComputedOnceStrategy
 import io.evenjoin.spark.operator.OperatorRules
+import io.evenjoin.spark.packed.SizeResultsByRows
 import io.evenjoin.spark.plan.{CheckStoredSums, MarkUses, PlanRules, UnlessOff}
 import io.evenjoin.spark.pruning.RestateFilters
 import io.evenjoin.spark.rerun.{ChecksummedCache, RerunRules}
@@ -44,6 +45,7 @@ import org.apache.spark.sql.SparkSessionExtensions
  *   once         1 ReplanFailedCaches, RestoreOutput,    These may replace leaves and listings, which all later rules read.
  *      |           RestoreTables, ReadWholeCommits       Files are put back before a listing is checked.
  *      |           FirstVersionSources                   Spark has not yet built the scans of the second version.
+ *      |           SizeResultsByRows, again in planner   No rule has asked for a side's size yet.
  *      |         2 FollowTableTimestamps,                The target is whole again, so its files can be inspected.
  *      |           KeepJoinUnderWrite.After              The barrier is gone before a rule looks for joins.
  *      |           OrderChains                           It makes joins anew, so it runs before they are tagged.
@@ -87,6 +89,7 @@ private object EvenJoinRules {
     extensions.injectPreCBORule(_ => SparksParquetScans.RefuseVectoredReads)
     extensions.injectOptimizerRule(_ => UnlessOff(new RestateFilters(MarkUses.areUnder)))
 
+    extensions.injectPreCBORule(_ => UnlessOff(SizeResultsByRows))
     SqlRules.prepareWrite(extensions) // 2
 
     PlanRules.inject(extensions) // 3
@@ -96,6 +99,7 @@ private object EvenJoinRules {
 
     SqlRules.settleWrite(extensions) // 5
 
+    extensions.injectPlannerStrategy(_ => SizeResultsByRows.BeforePlanning)
     extensions.injectPlannerStrategy(_ => NoteDeletions)
     extensions.injectPlannerStrategy(_ => RefuseLaterInput)
     extensions.injectPlannerStrategy(_ => SessionInputs)

@@ -22,7 +22,9 @@ final case class Evidence(source: String, inputRows: Double, pairs: Double, heav
   def keyWithLargeProduct(minPairs: Long, factor: Int): Option[String] =
     heavyKeys.maxByOption(_.pairs).filter(key => isLarge(key.pairs, minPairs, factor)).map(describe)
 
-  /** The same for all keys together. */
+  def keyWithMorePairsThan(limit: Long): Option[String] = heavyKeys.maxByOption(_.pairs).filter(_.pairs > limit).map(describe)
+
+  /** Like [[keyWithLargeProduct]], for all keys together. */
   def largeProduct(minPairs: Long, factor: Int): Option[String] =
     Option.when(isLarge(pairs, minPairs, factor))(s"$source shows about ${rounded(pairs)} pairs from ${rounded(inputRows)} rows")
 

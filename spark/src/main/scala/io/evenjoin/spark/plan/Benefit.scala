@@ -1,18 +1,23 @@
 package io.evenjoin.spark.plan
 
 import io.evenjoin.spark.evidence.{Evidence, ShuffleSizes, TableSamples}
+import io.evenjoin.spark.execution.ClusterSize
 import io.evenjoin.spark.plan.FallbackCode._
 import io.evenjoin.spark.plan.JoinEligibility.{clauseOf, emitsPairs}
 import io.evenjoin.spark.plan.JoinPolicy.{Decision, cores}
 import io.evenjoin.spark.plan.StockJoin.{alreadyExchanged, broadcast, hasBucketedSide}
 import io.evenjoin.spark.settings.Setting
+import io.evenjoin.spark.shim.ExecutorState
+import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.SQLConfHelper
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow
 import org.apache.spark.sql.catalyst.planning.PhysicalOperation
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
-import org.apache.spark.sql.catalyst.plans.{LeftOuter, RightOuter}
+import org.apache.spark.sql.catalyst.plans.{FullOuter, LeftOuter, RightOuter}
 import org.apache.spark.sql.catalyst.trees.TreePattern.{JOIN, PLAN_EXPRESSION}
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
+import org.apache.spark.sql.internal.SQLConf
 import scala.collection.compat._
 
 /**
@@ -37,6 +42,9 @@ private object Benefit extends SQLConfHelper {
   private val LargeProductOfBroadcast = 64
 
   private val MinCoresForRepeatedTries = 16
+
+  /** A copied row's object, its array's header and its node in a list. */
+  private val HeldRowBytes = 88
 
   /** Spark takes longer to decode so much Parquet than our extra stages take. See journal/logs-through-sql.md. */
   private val LongScanBytesPerCore = 16L << 20
@@ -67,7 +75,7 @@ private object Benefit extends SQLConfHelper {
    */
   private def evidence[A](join: Join)(finding: Evidence => Option[A]): Option[A] = {
     // Under adaptive execution, the shuffle will show a key that is hot in one side alone at no cost.
-    def sampled = TableSamples.evidence(join, conf.adaptiveExecutionEnabled || broadcast(join).nonEmpty, _.couldReach(minPairs))
+    def sampled = TableSamples.evidence(join, conf.adaptiveExecutionEnabled || broadcast(join).nonEmpty, _.couldReach(minPairs.min(heldPairs(join))))
     (if (alreadyExchanged(join).isEmpty) sampled else ShuffleSizes.evidence(join)).flatMap(finding)
   }
 
@@ -75,7 +83,21 @@ private object Benefit extends SQLConfHelper {
     def skewed = evidence.skewedKey(minPairs, cores(join), pairsCount(join))
     evidence.keyWithLargeProduct(minPairs, productFactor(join)).filter(_ => pairsCount(join))
       .orElse(if (broadcast(join).isEmpty) skewed else None)
+      .orElse(evidence.keyWithMorePairsThan(heldPairs(join)).map(_ + ", whose pairs Spark's full join would hold in a task's heap"))
   }
+
+  /**
+   * How many pairs of one key fit in a task's part of half the heap. Spark's generated code for a full join emits them all
+   * before it lets any go. Under a condition few may pass, but nothing shows how few.
+   */
+  private def heldPairs(join: Join): Long =
+    if (join.joinType != FullOuter || !conf.wholeStageEnabled || !conf.getConf(SQLConf.ENABLE_FULL_OUTER_SORT_MERGE_JOIN_CODEGEN)) Long.MaxValue
+    else {
+      val spark = SparkSession.active.sparkContext
+      val cluster = ClusterSize.firstSeen(spark, ("policy", JoinPolicy.fingerprint(join)))
+      val rowBytes = HeldRowBytes + join.output.map(column => 8L + (if (UnsafeRow.isFixedLength(column.dataType)) 0 else column.dataType.defaultSize)).sum
+      ExecutorState.heapBytes(spark) / 2 / (cluster.cores / cluster.workers.max(1)).max(1) / rowBytes
+    }
 
   /**
    * Finds a key that is hot in one side of a band join whose tables cannot be sampled. A thousand rows of it on the

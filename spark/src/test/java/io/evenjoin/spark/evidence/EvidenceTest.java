@@ -322,6 +322,8 @@ class EvidenceTest {
     })
     void aHotKeyUnderABandIsTakenIfItsPartnersCannotBeCounted(String condition, boolean copied, boolean isOurs) {
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        // Its generated code would make so large a full join ours in any case.
+        spark.conf().set("spark.sql.codegen.join.fullOuterSortMergeJoin.enabled", false);
         Dataset<Row> source = spark.sql("SELECT id, IF(id < 100, 0, id) AS k FROM t");
         (copied ? source.localCheckpoint() : source).createOrReplaceTempView("source");
         Dataset<Row> report = spark.sql(
