@@ -199,7 +199,7 @@ public enum Setting {
     REGROUP_SMALL_FILES(
             "regroupSmallFiles",
             "auto",
-            "Whether a join's tasks leave their small shares of a partition to a further stage, which writes them as large files: auto for 16 tasks or more, always or off."),
+            "Whether a join's tasks leave their small shares of a partition to a further stage, which writes them as large files: auto for 16 tasks or more and for hundreds of partitions, always or off."),
     REPORTED_MATCH_BYTES(
             "reportedMatchBytes",
             "0",

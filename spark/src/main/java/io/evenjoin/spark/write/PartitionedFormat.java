@@ -16,6 +16,7 @@ import io.evenjoin.storage.parquet.WriterPool;
 import io.evenjoin.storage.partitioned.CachedFolderIndex;
 import io.evenjoin.storage.partitioned.FolderBuffers;
 import io.evenjoin.storage.partitioned.FolderIndex;
+import io.evenjoin.storage.partitioned.FolderNames;
 import io.evenjoin.storage.partitioned.FolderWriters;
 import io.evenjoin.storage.partitioned.ParkedRows;
 import io.evenjoin.storage.partitioned.PartitionedWriter;
@@ -58,21 +59,27 @@ record PartitionedFormat(ResultLayout layout, HivePartitionIndex.Spec folders, L
     }
 
     OutputSink<ArrayList<DataFile>> writer(FileSource files, long memoryBytes, ParkedRows parked) {
+        long bufferBytes = Math.min(memoryBytes, layout.writerMemoryBytes());
+        long poolBytes = memoryBytes - FolderBuffers.replayBytes(bufferBytes);
+        FolderIndex index = new CachedFolderIndex(new HivePartitionIndex(folders), columns);
+        FolderWriters writers = writers(index, files, poolBytes, FolderWriters.MAX_WRITERS);
         FolderBuffers buffers = new FolderBuffers(
                 columnTypes(),
                 Both.of(layout::storedColumns),
-                Math.min(memoryBytes, layout.writerMemoryBytes()),
+                bufferBytes,
+                () -> poolBytes
+                        - (writers.openWriters() == 0
+                                ? 0
+                                : WriterPool.memoryBytes(layout, Math.max(2, writers.openWriters()))),
                 new ExecutorDisk());
-        WriterPool pool = new WriterPool(layout, memoryBytes - buffers.replayBytes(), FolderWriters.MAX_WRITERS);
-        FolderIndex index = new CachedFolderIndex(new HivePartitionIndex(folders), columns);
-        int openFiles = files.isLocal() ? FolderWriters.MAX_WRITERS : FolderWriters.MAX_REMOTE_FILES;
-        return new PartitionedWriter(
-                        index,
-                        columns,
-                        new FolderWriters(index, pool, files, openFiles, new ExecutorDisk()),
-                        buffers,
-                        () -> TaskKill.throwIfKilled(TaskContext.get()))
+        return new PartitionedWriter(index, columns, writers, buffers, () -> TaskKill.throwIfKilled(TaskContext.get()))
                 .parkingIn(parked);
+    }
+
+    FolderWriters writers(FolderNames names, FileSource files, long memoryBytes, int maxWriters) {
+        int openFiles = files.isLocal() ? FolderWriters.MAX_WRITERS : FolderWriters.MAX_REMOTE_FILES;
+        return new FolderWriters(
+                names, new WriterPool(layout, memoryBytes, maxWriters), files, openFiles, new ExecutorDisk());
     }
 
     /** As in Spark, an empty partitioned result has no file. */

@@ -20,6 +20,7 @@ import io.evenjoin.storage.partitioned.ParkedRows;
 import io.evenjoin.storage.partitioned.ParkedRows.Piece;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -33,12 +34,15 @@ import org.apache.spark.sql.internal.SQLConf;
  * files only for the folders that it has many rows for, and leaves the others as {@link ParkedRows}. The stage "regroup"
  * then writes those by folder, in {@link RegroupTask}s.
  *
- * @param minTasks a stage of fewer tasks parks nothing
+ * @param minTasks a stage of fewer tasks parks only if it would otherwise make very many files
  */
 record RegroupedFiles(StagingFolder staging, PartitionedFormat format, int minTasks)
         implements SinkFactory<RegroupedFiles.OfTask> {
     /** A few files in a folder are not worth a stage. */
     private static final int MIN_TASKS = 16;
+
+    /** Unless they add up to this many more files than there are folders. */
+    private static final int MIN_SPARED_FILES = 512;
 
     /** Rows of this size in memory make a file of a few megabytes. Parking more would cost more than their files do. */
     private static final long MIN_FILE_WEIGHT = 8 << 20;
@@ -65,9 +69,10 @@ record RegroupedFiles(StagingFolder staging, PartitionedFormat format, int minTa
 
     @Override
     public OutputSink<OfTask> open(String attemptName, long memoryBytes) {
-        ParkedRows parked = TaskContext.get().numPartitions() < minTasks
-                ? ParkedRows.none()
-                : new ParkedRows(staging.filesOf(FileKind.PLAIN, "parked-" + attemptName), MIN_FILE_WEIGHT);
+        int tasks = TaskContext.get().numPartitions();
+        int minFolders = tasks >= minTasks ? 0 : tasks == 1 ? Integer.MAX_VALUE : MIN_SPARED_FILES / (tasks - 1);
+        ParkedRows parked =
+                new ParkedRows(staging.filesOf(FileKind.PLAIN, "parked-" + attemptName), MIN_FILE_WEIGHT, minFolders);
         StagingSinks sinks = new StagingSinks(staging, format);
         OutputSink<ArrayList<DataFile>> writer = sinks.closing(format.writer(
                 sinks.files(FileKind.PLAIN, attemptName),
@@ -113,12 +118,14 @@ record RegroupedFiles(StagingFolder staging, PartitionedFormat format, int minTa
 
     /** Returns the files of each task, each as the pieces of one folder. */
     private static List<List<List<Piece>>> tasks(List<Piece> pieces, int cores) {
-        List<List<Piece>> files =
-                pieces.stream().collect(groupingBy(Piece::values, LinkedHashMap::new, toList())).values().stream()
-                        .flatMap(folder ->
-                                evenRuns(folder, RegroupedFiles::weight, weight(folder) / TARGET_FILE_WEIGHT + 1)
-                                        .stream())
-                        .toList();
+        List<List<Piece>> files = pieces.stream()
+                .sorted(Comparator.comparing(Piece::folder))
+                .collect(groupingBy(Piece::values, LinkedHashMap::new, toList()))
+                .values()
+                .stream()
+                .flatMap(folder ->
+                        evenRuns(folder, RegroupedFiles::weight, weight(folder) / TARGET_FILE_WEIGHT + 1).stream())
+                .toList();
         return evenRuns(files, RegroupedFiles::weight, Math.max(2L * cores, weight(pieces) / TARGET_FILE_WEIGHT + 1));
     }
 

@@ -45,7 +45,9 @@ private final class NewTable private (spark: ClassicSession, table: CatalogTable
 
   /** Adds the table and its partitions to the catalog. A second call is harmless. */
   def declare(): Unit = {
-    val schema = files.copy(userSpecifiedSchema = Some(query.schema)).resolveRelation(checkFilesExist = false).schema
+    // With its path, Spark would run a task to list each of the table's folders.
+    val options = if (table.partitionColumnNames.isEmpty) files.options else files.options.filterNot(_._1.equalsIgnoreCase("path"))
+    val schema = files.copy(userSpecifiedSchema = Some(query.schema), options = options).resolveRelation(checkFilesExist = false).schema
     val stored = table.copy(storage = table.storage.copy(locationUri = Some(location)), schema = CharVarcharUtils.getRawSchema(schema))
     catalog.createTable(stored, ignoreIfExists = true, validateLocation = false)
     if (spark.sessionState.conf.manageFilesourcePartitions) NewTable.findPartitions(spark, table.identifier)

@@ -120,6 +120,21 @@ class PartitionedWriteTest {
         }
     }
 
+    /** Four tasks are too few to regroup a few folders. */
+    @Test
+    void hundredsOfFoldersGetOneFileEachFromFewTasks() throws IOException {
+        spark.conf().set(Setting.MODE.key(), "always");
+        spark.conf().set(Setting.CORES.key(), 4);
+
+        both("""
+                SELECT id, int(id % 250) AS shop, nullif(text, '7') AS text
+                FROM range(0, 60000, 1, 4) LEFT JOIN (SELECT id, string(id) AS text FROM range(40000)) USING (id)""", (write, out) -> write.partitionBy("shop").parquet(out));
+
+        try (Stream<Path> all = Files.walk(ours)) {
+            assertThat(all.filter(file -> file.toString().endsWith(".parquet"))).hasSize(250);
+        }
+    }
+
     /** Whoever may read the result's folder can read the staged files, and Spark's I/O encryption does not cover them. */
     @Test
     void parkedRowsHaveNoValueThatTheResultLacks() {

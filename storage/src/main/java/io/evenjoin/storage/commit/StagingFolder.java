@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.permission.FsPermission;
 
@@ -45,9 +46,14 @@ public record StagingFolder(URI root, String folder, String jobId, Map<String, S
     @Override
     public FileSource filesOf(FileKind kind, String attemptName) {
         AtomicInteger files = new AtomicInteger();
+        AtomicReference<Store> store = new AtomicReference<>();
         return () -> {
+            if (store.get() == null) {
+                store.set(store());
+            }
             // With the job's id in every name, a reader that listed an overwritten result can open no file of the new.
-            return create(kind.name(FileKind.numbered(attemptName, files.getAndIncrement()) + "-" + jobId));
+            String name = kind.name(FileKind.numbered(attemptName, files.getAndIncrement()) + "-" + jobId);
+            return new NewFile(name, store.get().create(folder + "/" + name));
         };
     }
 

@@ -17,10 +17,13 @@ import java.util.List;
 /**
  * A cache in front of a {@link FolderIndex}, which would otherwise make a row of Spark's for every result row. Its key
  * has two words for each partition column, which hold a number, a dictionary id, or a text of up to 15 bytes. A row
- * with a longer text goes past the cache, and a collision only costs a look-up.
+ * with a longer text goes past the cache, and a long run of collisions only costs a look-up.
  */
 public final class CachedFolderIndex implements FolderIndex {
-    private static final int SLOT_BITS = 10;
+    private static final int MIN_SLOT_BITS = 10;
+    private static final int MAX_SLOT_BITS = 18;
+    private static final int SLOTS_PER_FOLDER = 3;
+    private static final int MAX_PROBES = 8;
     private static final int MAX_TEXT_BYTES = 15;
 
     /** The top byte of a value's second word says what it is. That of an empty slot is zero. */
@@ -35,15 +38,23 @@ public final class CachedFolderIndex implements FolderIndex {
     private final ResultColumn[] columns;
     private final Dictionary[] dictionaries;
     private final long[] key;
-    private final long[] keys;
-    private final int[] folders = new int[1 << SLOT_BITS];
+    private int slotBits;
+    private long[] keys;
+    private int[] folders;
 
     public CachedFolderIndex(FolderIndex index, List<ResultColumn> columns) {
         this.index = index;
         this.columns = columns.toArray(ResultColumn[]::new);
         this.dictionaries = new Dictionary[columns.size()];
         this.key = new long[2 * columns.size()];
-        this.keys = new long[key.length << SLOT_BITS];
+        resize(MIN_SLOT_BITS);
+    }
+
+    /** Forgets what it has cached. */
+    private void resize(int bits) {
+        slotBits = bits;
+        keys = new long[key.length << bits];
+        folders = new int[1 << bits];
     }
 
     @Override
@@ -56,15 +67,32 @@ public final class CachedFolderIndex implements FolderIndex {
             }
             hash = ((hash ^ key[2 * i]) * Words.GOLDEN_RATIO ^ key[2 * i + 1]) * Words.GOLDEN_RATIO;
         }
-        int slot = (int) (hash >>> (Long.SIZE - SLOT_BITS));
-        for (int word = 0; word < key.length; word++) {
-            if (keys[slot * key.length + word] != key[word]) {
-                folders[slot] = index.of(left, leftRow, right, rightRow);
-                System.arraycopy(key, 0, keys, slot * key.length, key.length);
-                break;
+        int slot = (int) (hash >>> (Long.SIZE - slotBits));
+        for (int probe = 1; !holdsKey(slot); probe++) {
+            if (keys[slot * key.length + 1] == 0 || probe == MAX_PROBES) {
+                return keep(slot, index.of(left, leftRow, right, rightRow));
             }
+            slot = (slot + 1) & (folders.length - 1);
         }
         return folders[slot];
+    }
+
+    private boolean holdsKey(int slot) {
+        for (int word = 0; word < key.length; word++) {
+            if (keys[slot * key.length + word] != key[word]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private int keep(int slot, int folder) {
+        folders[slot] = folder;
+        System.arraycopy(key, 0, keys, slot * key.length, key.length);
+        if (folder > folders.length / SLOTS_PER_FOLDER && slotBits < MAX_SLOT_BITS) {
+            resize(slotBits + 2);
+        }
+        return folder;
     }
 
     @Override

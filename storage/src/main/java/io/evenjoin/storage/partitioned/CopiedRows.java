@@ -37,6 +37,16 @@ final class CopiedRows {
         copy(Side.RIGHT, right, kept.right());
     }
 
+    void setPairs(Chunk left, Chunk right, Both<BitSet> kept) {
+        clear(false);
+        addPairs(left, right, kept);
+    }
+
+    /** The rows, which are valid until this object next changes. */
+    Both<Batch> batches() {
+        return sides.map(BatchBuilder::build);
+    }
+
     void setProduct(Chunk left, Chunk right, Both<BitSet> kept) {
         clear(true);
         addPairs(left, right, kept);

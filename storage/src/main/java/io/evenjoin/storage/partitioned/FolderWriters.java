@@ -1,6 +1,7 @@
 package io.evenjoin.storage.partitioned;
 
 import io.evenjoin.core.join.SpillFile;
+import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.ResultWriter;
@@ -10,6 +11,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 
 /** The Parquet writers of the partition folders that a task attempt is writing. */
 public final class FolderWriters implements AutoCloseable {
@@ -22,7 +24,7 @@ public final class FolderWriters implements AutoCloseable {
     /** @param spilled null if the writer's files go directly to their place */
     private record Open(ResultWriter writer, SpilledFiles spilled) {}
 
-    private final FolderIndex folders;
+    private final FolderNames folders;
     private final WriterPool pool;
     private final FileSource files;
     private final int maxOpenFiles;
@@ -31,7 +33,7 @@ public final class FolderWriters implements AutoCloseable {
 
     /** @param files must give distinct names to all files, across folders too */
     public FolderWriters(
-            FolderIndex folders, WriterPool pool, FileSource files, int maxOpenFiles, SpillFile.Disk disk) {
+            FolderNames folders, WriterPool pool, FileSource files, int maxOpenFiles, SpillFile.Disk disk) {
         this.folders = folders;
         this.pool = pool;
         this.files = files;
@@ -49,6 +51,27 @@ public final class FolderWriters implements AutoCloseable {
             open.put(folder, found);
         }
         return found == null ? null : found.writer();
+    }
+
+    /**
+     * Writes all that is left of one folder after another, and returns their files. It keeps a few open, so that they share
+     * their trials of encodings and wait for the disk together.
+     */
+    public List<DataFile> writeInTurn(List<Integer> whole, ObjIntConsumer<OutputSink<?>> rows, Runnable stopIfKilled) {
+        List<DataFile> finished = new ArrayList<>();
+        for (int folder : whole) {
+            if (!pool.hasRoom() || open.size() >= Math.max(1, maxOpenFiles)) {
+                finished.addAll(finish(stopIfKilled));
+            }
+            rows.accept(of(folder), folder);
+            of(folder).endFiles();
+        }
+        finished.addAll(finish(stopIfKilled));
+        return finished;
+    }
+
+    public int openWriters() {
+        return open.size();
     }
 
     boolean isOpen(int folder) {

@@ -10,6 +10,7 @@ import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.apache.commons.lang3.function.Failable;
@@ -31,6 +32,7 @@ import org.apache.commons.lang3.function.Failable;
 public final class ParkedRows implements AutoCloseable {
     private final FileSource files;
     private final long minFileWeight;
+    private final int minFolders;
     private final List<Piece> pieces = new ArrayList<>();
 
     /** Null unless it is open. */
@@ -62,15 +64,19 @@ public final class ParkedRows implements AutoCloseable {
         }
     }
 
-    /** @param minFileWeight a folder's rows are parked if they weigh less than this */
-    public ParkedRows(FileSource files, long minFileWeight) {
+    /**
+     * @param minFileWeight a folder's rows are parked if they weigh less than this
+     * @param minFolders an attempt that has met fewer folders parks nothing
+     */
+    public ParkedRows(FileSource files, long minFileWeight, int minFolders) {
+        this.minFolders = minFolders;
         this.files = files;
         this.minFileWeight = minFileWeight;
     }
 
     /** Parks nothing. */
     public static ParkedRows none() {
-        return new ParkedRows(null, 0);
+        return new ParkedRows(null, 0, 0);
     }
 
     /** The pieces, which can be read once the writer has finished. */
@@ -78,11 +84,22 @@ public final class ParkedRows implements AutoCloseable {
         return pieces;
     }
 
-    boolean takes(long weight) {
-        return weight < minFileWeight;
+    boolean takes(long weight, int folders) {
+        return weight < minFileWeight && folders >= minFolders;
     }
 
-    void add(FolderIndex folders, FolderBuffers buffers, int folder) {
+    /** Parks them in the order of their paths, which all attempts share. See {@link PieceReader}. */
+    void addAll(FolderNames names, FolderBuffers buffers, List<Integer> folders, Runnable stopIfKilled) {
+        folders.stream()
+                .map(folder -> Map.entry(names.path(folder), folder))
+                .sorted(Map.Entry.comparingByKey())
+                .forEach(folder -> {
+                    stopIfKilled.run();
+                    add(folder.getKey(), names.values(folder.getValue()), buffers, folder.getValue());
+                });
+    }
+
+    private void add(String path, List<String> values, FolderBuffers buffers, int folder) {
         if (file == null) {
             file = Failable.get(files::create);
         }
@@ -95,8 +112,8 @@ public final class ParkedRows implements AutoCloseable {
             crc.update(record);
         });
         pieces.add(new Piece(
-                folders.path(folder),
-                folders.values(folder),
+                path,
+                values,
                 buffers.weight(folder),
                 file.name(),
                 offset,

@@ -10,6 +10,8 @@ import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.result.Tile.Chunk;
 import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.partitioned.FolderSorter.Run;
+import io.evenjoin.storage.partitioned.FolderSorter.Sorted;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,14 +49,10 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
     private final Runnable stopIfKilled;
     private ParkedRows parked = ParkedRows.none();
 
-    /** The counting sort's count for each folder. All are zero between sorts. */
-    private int[] counts = new int[1];
+    private final FolderSorter sorter = new FolderSorter();
 
-    /** Items {@code [from, to)} of an order by folder. */
-    private record Run(int folder, int from, int to) {}
-
-    /** The indexes of some items, stably sorted by folder. */
-    private record Sorted(int[] items, List<Run> runs) {}
+    /** One more than the highest folder so far. */
+    private int knownFolders;
 
     /** @param columns the partition columns */
     public PartitionedWriter(
@@ -92,22 +90,19 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
     @Override
     public ArrayList<DataFile> finish() {
         List<Integer> later = new ArrayList<>();
+        List<Integer> small = new ArrayList<>();
         for (int folder : buffers.seal()) {
             stopIfKilled.run();
             if (writers.isOpen(folder)) {
-                replay(folder);
-            } else if (parked.takes(buffers.weight(folder))) {
-                parked.add(folders, buffers, folder);
+                replay(writers.of(folder), folder);
             } else {
-                later.add(folder);
+                (parked.takes(buffers.weight(folder), knownFolders) ? small : later).add(folder);
             }
         }
+        parked.addAll(folders, buffers, small, stopIfKilled);
         parked.close();
         ArrayList<DataFile> files = new ArrayList<>(writers.finish(stopIfKilled));
-        for (int folder : later) {
-            replay(folder);
-            files.addAll(writers.finish(stopIfKilled));
-        }
+        files.addAll(writers.writeInTurn(later, this::replay, stopIfKilled));
         return files;
     }
 
@@ -119,8 +114,7 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
         }
     }
 
-    private void replay(int folder) {
-        OutputSink<?> writer = writers.of(folder);
+    private void replay(OutputSink<?> writer, int folder) {
         buffers.replay(folder, output -> {
             stopIfKilled.run();
             writer.accept(output);
@@ -129,7 +123,7 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
 
     /** Returns null if the folder's rows must be buffered, because it has too few so far or can get no writer. */
     private OutputSink<?> writerOf(int folder, long addedWeight) {
-        return writers.isOpen(folder) || !parked.takes(buffers.weight(folder) + addedWeight)
+        return writers.isOpen(folder) || !parked.takes(buffers.weight(folder) + addedWeight, knownFolders)
                 ? writers.of(folder)
                 : null;
     }
@@ -161,23 +155,49 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
     }
 
     private void partition(RowPairs pairs) {
-        Sorted sorted = sort(
+        int[] folderOf = foldersOf(
                 pairs.count(),
                 row -> folders.of(pairs.left(), pairs.leftRows()[row], pairs.right(), pairs.rightRows()[row]));
+        Sorted sorted = sorter.sort(folderOf, pairs.count());
+        int unwritten = pairs.count();
         for (Run run : sorted.runs()) {
-            int rows = run.to() - run.from();
-            int[] leftRows = rows == pairs.count() ? pairs.leftRows() : pick(pairs.leftRows(), 0, sorted, run);
-            int[] rightRows = rows == pairs.count() ? pairs.rightRows() : pick(pairs.rightRows(), 0, sorted, run);
             OutputSink<?> writer = writerOf(run.folder(), 0);
             if (writer != null) {
-                writer.accept(new RowPairs(pairs.left(), leftRows, pairs.right(), rightRows, rows));
-            } else {
-                buffers.addPairs(
-                        run.folder(),
-                        new Chunk(pairs.left(), leftRows, 0, rows),
-                        new Chunk(pairs.right(), rightRows, 0, rows));
+                writer.accept(run.size() == pairs.count() ? pairs : pick(pairs, sorted, run));
+                unwritten -= run.size();
             }
         }
+        if (unwritten > 0) {
+            buffer(pairs, sorted, unwritten);
+        }
+    }
+
+    /** Copies the rows of all folders without a writer at once, since each may have only one or two. */
+    private void buffer(RowPairs pairs, Sorted sorted, int count) {
+        int[] folderOf = new int[count];
+        int[] items = new int[count];
+        int next = 0;
+        for (Run run : sorted.runs()) {
+            if (count == pairs.count() || !writers.isOpen(run.folder())) {
+                Arrays.fill(folderOf, next, next + run.size(), run.folder());
+                System.arraycopy(sorted.items(), run.from(), items, next, run.size());
+                next += run.size();
+            }
+        }
+        RowPairs rest = pick(pairs, new Sorted(items, List.of()), new Run(0, 0, count));
+        buffers.addPairs(
+                folderOf,
+                new Chunk(rest.left(), rest.leftRows(), 0, count),
+                new Chunk(rest.right(), rest.rightRows(), 0, count));
+    }
+
+    private static RowPairs pick(RowPairs pairs, Sorted sorted, Run run) {
+        return new RowPairs(
+                pairs.left(),
+                sorted.pick(pairs.leftRows(), 0, run),
+                pairs.right(),
+                sorted.pick(pairs.rightRows(), 0, run),
+                run.size());
     }
 
     /** Hands on each part of the tile, with its folder. */
@@ -189,55 +209,28 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
             for (Chunk rightPart : rightParts) {
                 stopIfKilled.run();
                 int folder = folders.of(left.batch(), first(leftPart), right.batch(), first(rightPart));
+                knownFolders = Math.max(knownFolders, folder + 1);
                 consumer.accept(folder, new Tile(leftPart, rightPart));
             }
         }
     }
 
     private List<Chunk> parts(Chunk chunk, IntUnaryOperator folderOfRow) {
-        Sorted sorted = sort(chunk.rows(), item -> folderOfRow.applyAsInt(chunk.positions()[chunk.from() + item]));
+        Sorted sorted = sorter.sort(
+                foldersOf(chunk.rows(), item -> folderOfRow.applyAsInt(chunk.positions()[chunk.from() + item])),
+                chunk.rows());
         return sorted.runs().stream()
-                .map(run -> new Chunk(
-                        chunk.batch(), pick(chunk.positions(), chunk.from(), sorted, run), 0, run.to() - run.from()))
+                .map(run -> new Chunk(chunk.batch(), sorted.pick(chunk.positions(), chunk.from(), run), 0, run.size()))
                 .toList();
     }
 
-    /** A counting sort, which visits only the folders that occur: there may be far more folders than items. */
-    private Sorted sort(int count, IntUnaryOperator folderOfItem) {
+    private int[] foldersOf(int count, IntUnaryOperator folderOfItem) {
         int[] folderOf = new int[count];
-        List<Integer> occurring = new ArrayList<>();
         for (int item = 0; item < count; item++) {
-            int folder = folderOfItem.applyAsInt(item);
-            if (folder >= counts.length) {
-                counts = Arrays.copyOf(counts, 2 * folder);
-            }
-            if (counts[folder]++ == 0) {
-                occurring.add(folder);
-            }
-            folderOf[item] = folder;
+            folderOf[item] = folderOfItem.applyAsInt(item);
+            knownFolders = Math.max(knownFolders, folderOf[item] + 1);
         }
-        List<Run> runs = new ArrayList<>();
-        int from = 0;
-        for (int folder : occurring) {
-            int to = from + counts[folder];
-            runs.add(new Run(folder, from, to));
-            counts[folder] = from;
-            from = to;
-        }
-        int[] items = new int[count];
-        for (int item = 0; item < count; item++) {
-            items[counts[folderOf[item]]++] = item;
-        }
-        occurring.forEach(folder -> counts[folder] = 0);
-        return new Sorted(items, runs);
-    }
-
-    private static int[] pick(int[] positions, int from, Sorted sorted, Run run) {
-        int[] picked = new int[run.to() - run.from()];
-        for (int i = 0; i < picked.length; i++) {
-            picked[i] = positions[from + sorted.items()[run.from() + i]];
-        }
-        return picked;
+        return folderOf;
     }
 
     private static int first(Chunk chunk) {

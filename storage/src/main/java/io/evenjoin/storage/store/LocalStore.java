@@ -42,13 +42,23 @@ final class LocalStore implements Store {
     private static final int SET_GROUP_ID = 02000;
     private static final int STICKY = 01000;
     private static final int WRITABLE_BY_OTHERS = 0022;
+    private static final int MAX_SERIAL_FOLDERS = 16;
 
     private final Path root;
-    private final Supplier<Configuration> hadoop;
+    private final Supplier<Configuration> newSettings;
+    private Configuration settings;
 
     LocalStore(Path root, Supplier<Configuration> hadoop) {
         this.root = root;
-        this.hadoop = hadoop;
+        newSettings = hadoop;
+    }
+
+    /** Making them searches the class path, which costs more than creating a file. */
+    private synchronized Configuration hadoop() {
+        if (settings == null) {
+            settings = newSettings.get();
+        }
+        return settings;
     }
 
     /** Resolves symbolic links as far as the path exists. */
@@ -66,7 +76,7 @@ final class LocalStore implements Store {
 
     @Override
     public Duration patience() {
-        return Store.patienceIn(hadoop.get());
+        return Store.patienceIn(hadoop());
     }
 
     @Override
@@ -190,17 +200,33 @@ final class LocalStore implements Store {
 
     @Override
     public List<Entry> listDurable(String folder) throws IOException {
+        return listDurable(folder, true);
+    }
+
+    /** @param mayFork whether many folders are forced at once, since each waits for the disk */
+    private List<Entry> listDurable(String folder, boolean mayFork) throws IOException {
+        List<Entry> entries = list(folder).orElseThrow(() -> new NoSuchFileException(folder));
         List<Entry> files = new ArrayList<>();
-        for (Entry entry : list(folder).orElseThrow(() -> new NoSuchFileException(folder))) {
-            if (entry.folder()) {
-                listDurable(folder + "/" + entry.name()).forEach(inner -> files.add(inner.in(entry.name())));
-            } else {
-                WriteBehindStream.awaitForced(root.resolve(folder).resolve(entry.name()));
-                files.add(entry);
+        if (mayFork && entries.stream().filter(Entry::folder).count() > MAX_SERIAL_FOLDERS) {
+            Concurrently.map(entries, entry -> listDurable(folder, entry, false))
+                    .forEach(files::addAll);
+        } else {
+            for (Entry entry : entries) {
+                files.addAll(listDurable(folder, entry, mayFork));
             }
         }
         force(folder);
         return files;
+    }
+
+    private List<Entry> listDurable(String folder, Entry entry, boolean mayFork) throws IOException {
+        if (entry.folder()) {
+            return listDurable(folder + "/" + entry.name(), mayFork).stream()
+                    .map(inner -> inner.in(entry.name()))
+                    .toList();
+        }
+        WriteBehindStream.awaitForced(root.resolve(folder).resolve(entry.name()));
+        return List.of(entry);
     }
 
     @Override
@@ -241,9 +267,8 @@ final class LocalStore implements Store {
     }
 
     private void applyUmask(Path created, FsPermission widest) throws IOException {
-        Configuration settings = hadoop.get();
-        if (LocalUmask.of(settings).isPresent()) {
-            FsPermission umask = FsPermission.getUMask(settings);
+        if (LocalUmask.of(hadoop()).isPresent()) {
+            FsPermission umask = FsPermission.getUMask(hadoop());
             int inherited = (int) Files.getAttribute(created, MODE) & SET_GROUP_ID;
             Files.setAttribute(
                     created, MODE, inherited | widest.applyUMask(umask).toShort());

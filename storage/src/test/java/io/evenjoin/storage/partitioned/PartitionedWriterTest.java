@@ -139,6 +139,7 @@ class PartitionedWriterTest {
                         new Both<>(left.columnTypes(), List.of(ColumnType.LONG)),
                         Both.of(LAYOUT::storedColumns),
                         memoryBytes,
+                        () -> 0,
                         disk),
                 () -> {})) {
             writer.accept(new Tile(new Tile.Chunk(left, all, 0, TILE_ROWS), new Tile.Chunk(right, all, 0, 800)));
