@@ -76,6 +76,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Compressing the shuffle](shuffle-compression.md): LZ4 on text for clusters, and zstd for slow networks.
 - [Nested columns as leaves](nested-columns-as-leaves.md): each leaf is an ordinary column, so the shuffle and the join know nothing of nesting.
 - [The writer on logs](writer-on-logs.md): why a value cost more in a wide table.
+- [A second round that costs what it routes](deferred-rows-anywhere.md): the copy of the deferred rows was nearly never where its reader ran.
 - [The host as the unit of a large shuffle](host-shuffle.md): a simulated driver plans 100 TB for 32,000 cores in half a gigabyte.
 - [Tables of very many files](many-files.md): one parallel listing, and footers on the workers.
 - [Small files in partitioned results](regrouped-files.md): tasks park their small shares, and a further stage writes them by folder.
@@ -166,6 +167,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 ## The layout of the code
 
 - [Making room in the Spark module](making-room.md): a package for each job, checked-in plans, and one write for any producer of rows.
+- [One plan, one exchange, one scheduler, one ledger](one-of-each.md): what each replaced, why the scheduler has no thread, and why the code did not shrink.
 - [Stored formats](stored-formats.md): they have types of their own, and tests open what earlier releases wrote (N7).
 - [Spark's private API](spark-shim.md): all of it is in shim packages, which a test checks; and all retries are in one table.
 - [Splitting the command line into three modules](modules.md): where the cluster launcher and the reference went, and what they share.

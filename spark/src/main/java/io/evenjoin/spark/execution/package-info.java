@@ -1,11 +1,12 @@
 /**
- * Runs core's join on Spark. On the driver, {@code JoinRun} drives one join, and {@code SparkStages} turns each stage
- * of core's rounds into an RDD. On the executors, {@code TaskWork} runs core's mapper and kernel. Start at
- * {@code JoinRun}.
+ * Runs core's join on Spark. {@code JoinRun} drives one join on the driver, through the packages under this one.
  *
  * <pre>
- *   JoinInput --> InputScan --> route (package shuffle) --> join --> TaskOutput: a sink, or a partial aggregate
- *                           every stage runs through package stage
+ *   side --> profile --> plan --+--> all rows ---+--> round --> task --> output
+ *                               +--> keysfirst --+      ^                  |
+ *                               +--> streamed ---+     wave              ledger --> the commit, and a later run
  * </pre>
+ *
+ * Every stage runs through the package {@code stage}, and every shuffle through {@code shuffle}.
  */
 package io.evenjoin.spark.execution;

@@ -153,7 +153,7 @@ public final class ClaimingStage<T> extends Stage<Void> {
 
     @Override
     Void result() {
-        runner.timeline().end(winners);
+        runner.timeline().end(progress, winners);
         return null;
     }
 

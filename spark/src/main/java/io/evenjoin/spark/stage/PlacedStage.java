@@ -80,7 +80,7 @@ final class PlacedStage<T> extends ListStage<T> {
 
     @Override
     T result() {
-        runner.timeline().end(placed.getNumPartitions());
+        runner.timeline().end(progress, placed.getNumPartitions());
         return super.result();
     }
 

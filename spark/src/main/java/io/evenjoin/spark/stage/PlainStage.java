@@ -20,39 +20,32 @@ public final class PlainStage<V> extends ListStage<TaskResults<V>> {
     private static final Duration FOREVER = ChronoUnit.FOREVER.getDuration();
 
     private final HangWatch hangs;
-    private final Duration patience;
-    private final BiConsumer<List<V>, Exception> afterFailure;
+    private final Rules<V> rules;
     private int lastFinished;
     private long advancedNanos;
 
-    /** What the tasks do, which decides how soon one that seems to hang is run again. */
-    private enum Work {
-        FILES,
-        SPARKS_OPERATORS
-    }
+    /**
+     * @param computes whether the tasks run Spark's operators, so that one which seems to hang is run again later or never
+     * @param patience the stage ends once no task has finished for so long
+     */
+    private record Rules<V>(
+            SQLConf conf, boolean computes, Duration patience, BiConsumer<List<V>, Exception> afterFailure) {}
 
-    private PlainStage(
-            String name,
-            String mark,
-            Work work,
-            RDD<V> tasks,
-            SQLConf conf,
-            Duration patience,
-            BiConsumer<List<V>, Exception> afterFailure) {
+    private PlainStage(String name, String mark, RDD<V> tasks, Rules<V> rules) {
         super(
                 tasks.context(),
                 name,
                 mark,
                 Tasks.collecting(tasks, values -> values),
-                new RetryPolicy.ForStage(name, RetryPolicy.inputTimeout(tasks.context(), conf), System.nanoTime()));
-        this.patience = patience;
-        this.afterFailure = afterFailure;
-        hangs = new HangWatch(spark, conf, PatienceSettings.hangWait(conf), mark, () -> work == Work.SPARKS_OPERATORS);
+                new RetryPolicy.ForStage(
+                        name, RetryPolicy.inputTimeout(tasks.context(), rules.conf), System.nanoTime()));
+        this.rules = rules;
+        hangs = new HangWatch(spark, rules.conf, PatienceSettings.hangWait(rules.conf), mark, rules::computes);
     }
 
     /** Runs tasks that read or write files. */
     public static <V> List<V> collect(String name, RDD<V> tasks, SQLConf conf) {
-        return run(name, Work.FILES, tasks, conf, FOREVER, (values, failure) -> {})
+        return run(name, tasks, new Rules<>(conf, false, FOREVER, (values, failure) -> {}))
                 .values();
     }
 
@@ -61,7 +54,10 @@ public final class PlainStage<V> extends ListStage<TaskResults<V>> {
      * timeout, and returns the values so far by partition.
      */
     public static <V> Map<Integer, V> collectUnlessStalled(String name, RDD<V> tasks, SQLConf conf) {
-        return run(name, Work.FILES, tasks, conf, Setting.TIMEOUT_SECONDS.seconds(conf), (values, failure) -> {})
+        return run(
+                        name,
+                        tasks,
+                        new Rules<>(conf, false, Setting.TIMEOUT_SECONDS.seconds(conf), (values, failure) -> {}))
                 .byPartition();
     }
 
@@ -71,20 +67,14 @@ public final class PlainStage<V> extends ListStage<TaskResults<V>> {
      * @param afterFailure gets the values so far after a failure that is not the query's own, and may throw another
      */
     public static <V> List<V> collectComputed(String name, RDD<V> tasks, BiConsumer<List<V>, Exception> afterFailure) {
-        return run(name, Work.SPARKS_OPERATORS, tasks, SQLConf.get(), FOREVER, afterFailure)
+        return run(name, tasks, new Rules<>(SQLConf.get(), true, FOREVER, afterFailure))
                 .values();
     }
 
-    private static <V> TaskResults<V> run(
-            String name,
-            Work work,
-            RDD<V> tasks,
-            SQLConf conf,
-            Duration patience,
-            BiConsumer<List<V>, Exception> afterFailure) {
+    private static <V> TaskResults<V> run(String name, RDD<V> tasks, Rules<V> rules) {
         String mark = PROPERTY_PREFIX + UUID.randomUUID();
         return Scheduler.of(tasks.context())
-                .start(new PlainStage<>(name, mark, work, tasks, conf, patience, afterFailure))
+                .start(new PlainStage<>(name, mark, tasks, rules))
                 .await();
     }
 
@@ -102,7 +92,7 @@ public final class PlainStage<V> extends ListStage<TaskResults<V>> {
         if (finishedTasks() > lastFinished) {
             lastFinished = finishedTasks();
             advancedNanos = System.nanoTime();
-        } else if (Duration.ofNanos(System.nanoTime() - advancedNanos).compareTo(patience) > 0) {
+        } else if (Duration.ofNanos(System.nanoTime() - advancedNanos).compareTo(rules.patience) > 0) {
             complete();
         }
         return Next.GO_ON;
@@ -112,7 +102,7 @@ public final class PlainStage<V> extends ListStage<TaskResults<V>> {
     boolean recovers(Exception failure) {
         boolean recovers = super.recovers(failure);
         if (recovers || JobFailures.of(failure).code() == ErrorCode.JOB_FAILED) {
-            afterFailure.accept(result().values(), failure);
+            rules.afterFailure.accept(result().values(), failure);
         }
         return recovers;
     }

@@ -9,7 +9,9 @@ import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.failure.FailedAttempts;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -49,7 +51,11 @@ public final class Timeline implements AutoCloseable {
     private final FailedAttempts failedAttempts;
     private final AtomicInteger failures = new AtomicInteger();
     private final List<StageSpan> spans = new ArrayList<>();
+    private final Map<StageProgress, StageSpan> inFlight = new HashMap<>();
+
+    /** The newest stage, which the progress follows. */
     private StageSpan current;
+
     private StageProgress running;
     private double doneBefore;
     private double doneAfter;
@@ -97,6 +103,7 @@ public final class Timeline implements AutoCloseable {
         // the time of the pairs that fail, so progress counts it as a whole row.
         boolean spread = stage.startsWith("spread");
         running = new StageProgress(costs, spread ? 1 : pairsPerRow, visitsAllPairs, isClaimed);
+        inFlight.put(running, current);
         // A "spread" stage, or a repeated one, does work that the stage before had planned but did not do. So it starts
         // from the progress that was shown, and not from that stage's planned end.
         boolean again = !spans.isEmpty() && spans.get(spans.size() - 1).name().equals(stage);
@@ -117,17 +124,19 @@ public final class Timeline implements AutoCloseable {
         progress.update(current.name(), shown);
     }
 
-    void end(int tasks) {
+    /** Of stages that overlap, the one that ends first gets the times of all the tasks that have ended so far. */
+    void end(StageProgress stage, int tasks) {
+        StageSpan begun = inFlight.remove(stage);
         long endMillis = elapsedMillis();
-        long millis = endMillis - current.startMillis();
+        long millis = endMillis - begun.startMillis();
         int failed = failures.getAndSet(0);
         Optional<StageTimes> times = StageTimes.of(
                 Instant.ofEpochMilli(System.currentTimeMillis() - millis),
-                clock.machines().take(startNanos + TimeUnit.MILLISECONDS.toNanos(current.startMillis())),
+                clock.machines().take(startNanos + TimeUnit.MILLISECONDS.toNanos(begun.startMillis())),
                 cores,
                 failed);
         StageSpan span = new StageSpan(
-                current.name(), current.startMillis(), endMillis, tasks, failed, clock.take(cores * millis), times);
+                begun.name(), begun.startMillis(), endMillis, tasks, failed, clock.take(cores * millis), times);
         spans.add(span);
         LOG.info(
                 "Stage '{}' ran {} tasks in {} ms, with {} failed attempts",

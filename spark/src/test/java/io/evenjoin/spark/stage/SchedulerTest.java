@@ -3,6 +3,7 @@ package io.evenjoin.spark.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.report.StageSpan;
 import java.net.SocketException;
 import java.util.Collections;
 import java.util.List;
@@ -54,6 +55,7 @@ class SchedulerTest {
             assertThat(second.await()).containsExactly("second");
             assertThat(first.await()).containsExactly("first");
         }
+        assertThat(runner.timeline().spans()).map(StageSpan::name).containsExactlyInAnyOrder("first", "second");
     }
 
     @Test

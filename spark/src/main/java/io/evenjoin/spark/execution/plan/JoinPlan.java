@@ -23,11 +23,18 @@ public sealed interface JoinPlan {
 
     KeysFirstReport report(Both<Long> unroutedRows);
 
-    /** Returns what a later run must know, besides this plan, to do the rest. */
-    FinishedWork finished(long seed, FinishedSplits splits, FinishedKeys keys);
+    /** Returns the record of this work, with what a later run must know of the plan to do the rest. */
+    default FinishedWork finished(long seed, FinishedSplits splits, FinishedKeys keys) {
+        return new FinishedWork(
+                seed,
+                this instanceof Tested tested ? Optional.of(tested.test) : Optional.empty(),
+                this instanceof Streamed streamed ? Optional.of(streamed.stream) : Optional.empty(),
+                splits,
+                keys);
+    }
 
     default boolean routesAllRows() {
-        return false;
+        return this instanceof Shuffled;
     }
 
     /** Both sides are shuffled whole. */
@@ -45,16 +52,6 @@ public sealed interface JoinPlan {
         @Override
         public KeysFirstReport report(Both<Long> unroutedRows) {
             return KeysFirstReport.NONE;
-        }
-
-        @Override
-        public FinishedWork finished(long seed, FinishedSplits splits, FinishedKeys keys) {
-            return new FinishedWork(seed, Optional.empty(), Optional.empty(), splits, keys);
-        }
-
-        @Override
-        public boolean routesAllRows() {
-            return true;
         }
     }
 
@@ -74,11 +71,6 @@ public sealed interface JoinPlan {
         public KeysFirstReport report(Both<Long> unroutedRows) {
             return test.report(unroutedRows);
         }
-
-        @Override
-        public FinishedWork finished(long seed, FinishedSplits splits, FinishedKeys keys) {
-            return new FinishedWork(seed, Optional.of(test), Optional.empty(), splits, keys);
-        }
     }
 
     /** One side is streamed past a table of the other, and only the keys with many partners are routed. */
@@ -96,11 +88,6 @@ public sealed interface JoinPlan {
         @Override
         public KeysFirstReport report(Both<Long> unroutedRows) {
             return stream.report(unroutedRows);
-        }
-
-        @Override
-        public FinishedWork finished(long seed, FinishedSplits splits, FinishedKeys keys) {
-            return new FinishedWork(seed, Optional.empty(), Optional.of(stream), splits, keys);
         }
     }
 }

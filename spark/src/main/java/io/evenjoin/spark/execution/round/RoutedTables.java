@@ -31,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Both inputs of a join as they lie in its {@link Exchange}, round by round. It runs the map stages and owns
+ * Both inputs of a join as they lie in the {@link Exchange}, round by round. It runs the map stages and owns
  * what they leave on the executors, until it is closed. {@link SparkStages} joins the rows.
  */
 public final class RoutedTables implements AutoCloseable {
