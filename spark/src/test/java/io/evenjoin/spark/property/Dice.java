@@ -19,6 +19,9 @@ public final class Dice {
     /** The default build runs only a share of the cases, and the profile {@code all} runs every one. */
     private static final int ONE_CASE_IN = Integer.getInteger("oneCaseIn", 1);
 
+    /** Which of those shares this run takes, so that each version of Spark can try other cases. */
+    private static final long SHARE = Long.getLong("share", 0);
+
     private final long seed;
     private final Random random;
 
@@ -29,9 +32,10 @@ public final class Dice {
 
     /** Tries every case, and fails with all that did. */
     public static void check(int cases, int threads, Consumer<Dice> property) {
+        long first = Long.getLong("firstSeed", 0) + SHARE * cases(cases);
         LongStream seeds = Long.getLong("seed") != null
                 ? LongStream.of(Long.getLong("seed"))
-                : LongStream.range(0, cases(cases)).map(i -> Long.getLong("firstSeed", 0) + i);
+                : LongStream.range(first, first + cases(cases));
         ExecutorService pool = Executors.newFixedThreadPool(threads);
         List<CompletableFuture<Void>> runs = seeds.mapToObj(
                         seed -> CompletableFuture.runAsync(() -> check(seed, property), pool))
