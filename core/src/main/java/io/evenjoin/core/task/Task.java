@@ -29,7 +29,11 @@ public record Task(List<WorkUnit> units, TaskCost cost) {
 
     /** Returns this task without its preferred locations. */
     public Task anywhere() {
-        return new Task(units, new TaskCost(cost.rows(), cost.pairs(), cost.bytes(), cost.certain(), List.of()));
+        return at(List.of());
+    }
+
+    public Task at(List<String> locations) {
+        return new Task(units, new TaskCost(cost.rows(), cost.pairs(), cost.bytes(), cost.certain(), locations));
     }
 
     /** Returns one task with the units of all these. */

@@ -24,11 +24,7 @@ public final class ExecutorDisk implements SpillFile.Disk {
 
     @Override
     public File newFile() {
-        return SparkEnv.get()
-                .blockManager()
-                .diskBlockManager()
-                .createTempLocalBlock()
-                ._2();
+        return LocalDisks.newFile();
     }
 
     @Override

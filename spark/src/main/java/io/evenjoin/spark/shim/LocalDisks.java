@@ -10,6 +10,15 @@ import org.apache.spark.SparkEnv;
 public final class LocalDisks {
     private LocalDisks() {}
 
+    /** Returns the name of a new temporary file. Spark deletes what is left of those when the executor ends. */
+    public static File newFile() {
+        return SparkEnv.get()
+                .blockManager()
+                .diskBlockManager()
+                .createTempLocalBlock()
+                ._2();
+    }
+
     /** How many more bytes fit. Spark spreads its files evenly, so the fullest disk decides. */
     public static double freeBytes() {
         File[] folders = Stream.of(

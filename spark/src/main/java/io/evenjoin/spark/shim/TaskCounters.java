@@ -49,6 +49,15 @@ public final class TaskCounters {
         task.taskMetrics().mergeShuffleReadMetrics();
     }
 
+    /** Counts shuffle blocks that the task has read from its own disk, without Spark's reader. */
+    public static void addLocalFetch(TaskContext task, long blocks, long rows, long bytes) {
+        var metrics = task.taskMetrics().createTempShuffleReadMetrics();
+        metrics.incLocalBlocksFetched(blocks);
+        metrics.incRecordsRead(rows);
+        metrics.incLocalBytesRead(bytes);
+        task.taskMetrics().mergeShuffleReadMetrics();
+    }
+
     public static void addShuffledRows(TaskContext task, long rows) {
         task.taskMetrics().shuffleWriteMetrics().incRecordsWritten(rows);
     }

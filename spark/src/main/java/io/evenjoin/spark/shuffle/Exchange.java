@@ -2,6 +2,7 @@ package io.evenjoin.spark.shuffle;
 
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.task.TaskCost;
+import io.evenjoin.spark.shuffle.early.EarlyFetch;
 import io.evenjoin.spark.stage.Stage;
 import io.evenjoin.spark.stage.StageRunner;
 import java.util.List;
@@ -43,5 +44,11 @@ public interface Exchange {
      *
      * @param costs one for each mapper
      */
-    Stage<Shuffle> write(Kind kind, String stage, RDD<Frame> mappers, List<TaskCost> costs, int partitions);
+    default Stage<Shuffle> write(Kind kind, String stage, RDD<Frame> mappers, List<TaskCost> costs, int partitions) {
+        return write(kind, stage, mappers, costs, partitions, EarlyFetch.NONE);
+    }
+
+    /** The same for a shuffle whose buckets move to their homes meanwhile. */
+    Stage<Shuffle> write(
+            Kind kind, String stage, RDD<Frame> mappers, List<TaskCost> costs, int partitions, EarlyFetch early);
 }

@@ -3,6 +3,7 @@ package io.evenjoin.spark.shuffle;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Fetch.Span;
 import io.evenjoin.core.shuffle.Frame;
+import io.evenjoin.core.shuffle.Homes;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.shim.MapStage;
 import io.evenjoin.spark.shim.ShuffleRange;
@@ -44,6 +45,7 @@ final class ShuffleBlockReader implements Shuffle.Reader {
     private static final int MAX_OPEN_SPANS = 8;
 
     private final ShuffleHandle shuffle;
+    private final Homes homes;
     private final TaskContext task;
     private final long maxBytesInFlight =
             SparkEnv.get().conf().getSizeAsMb("spark.reducer.maxSizeInFlight", "48m") << 20;
@@ -51,7 +53,8 @@ final class ShuffleBlockReader implements Shuffle.Reader {
     private final Queue<SpanReader> unopened = new ArrayDeque<>();
     private final Queue<SpanReader> open = new ArrayDeque<>();
 
-    ShuffleBlockReader(ShuffleHandle shuffle, List<Fetch> fetches, TaskContext task) {
+    ShuffleBlockReader(ShuffleHandle shuffle, Homes homes, List<Fetch> fetches, TaskContext task) {
+        this.homes = homes;
         this.shuffle = shuffle;
         this.task = task;
         unread = new ArrayDeque<>(fetches);
@@ -132,7 +135,8 @@ final class ShuffleBlockReader implements Shuffle.Reader {
 
         ShuffleRange<Frame> range() {
             if (range == null) {
-                range = new ShuffleRange<>(shuffle, span.partition(), span.fromMapper(), span.toMapper());
+                range = new ShuffleRange<>(
+                        shuffle, homes.placeOf(span.partition()), span.fromMapper(), span.toMapper());
             }
             return range;
         }

@@ -7,24 +7,27 @@ import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.ClaimableUnits;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.side.Rows;
 import io.evenjoin.spark.execution.task.SourceReader;
 import io.evenjoin.spark.execution.task.TaskWork;
+import io.evenjoin.spark.execution.task.TaskWork.MapperReport;
 import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.shuffle.BucketCache;
 import io.evenjoin.spark.shuffle.Exchange;
-import io.evenjoin.spark.shuffle.MapReports;
 import io.evenjoin.spark.shuffle.MatchStore;
 import io.evenjoin.spark.shuffle.RoundShuffles;
 import io.evenjoin.spark.shuffle.Shuffle;
+import io.evenjoin.spark.shuffle.early.EarlyFetch;
 import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.LiveWorkers;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageProgress;
 import io.evenjoin.spark.stage.StageRunner;
+import io.evenjoin.spark.stage.TaskReports;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -50,6 +53,7 @@ public final class RoutedTables implements AutoCloseable {
     private final Optional<RoutedInput> tested;
     private final Exchange exchange;
     private RoundShuffles shuffles = RoundShuffles.NONE;
+    private EarlyFetch early = EarlyFetch.NONE;
     private BucketCache bucketCache;
     private MatchStore matchStore;
     private long refetchedByEarlierWaves;
@@ -96,13 +100,15 @@ public final class RoutedTables implements AutoCloseable {
     /**
      * Runs the first shuffle. If a mapper ran twice and gave other rows, the whole shuffle is repeated, which is safe
      * because no task has read it yet.
+     *
+     * @param areClaimed whether tasks will claim the buckets, and so can prefer those whose home they are
      */
-    ShuffleCounts routeInput(Routes routes) {
-        ShuffleCounts counts = routeScan(routes);
+    ShuffleCounts routeInput(Routes routes, boolean areClaimed) {
+        ShuffleCounts counts = routeScan(routes, areClaimed);
         for (int attempt = 1; counts.rerunDiffered() && attempt < RetryPolicy.ROUTING_ATTEMPTS; attempt++) {
             LOG.info("Routing again, since a map task that ran twice had other rows");
             removeShuffles();
-            counts = routeScan(routes);
+            counts = routeScan(routes, areClaimed);
         }
         counts.scanned(scan.scanned());
         return counts;
@@ -113,7 +119,10 @@ public final class RoutedTables implements AutoCloseable {
         return tested.map(RoutedInput::unrouted).orElse(List.of());
     }
 
-    private ShuffleCounts routeScan(Routes routes) {
+    private ShuffleCounts routeScan(Routes routes, boolean areClaimed) {
+        early = areClaimed
+                ? EarlyFetch.of(spark, routes, scanCosts.size(), spec.tuning().workers())
+                : EarlyFetch.NONE;
         boolean inGroups = routes.round() == 0 && spec.tuning().fixedOrder();
         return route(
                 routes,
@@ -122,7 +131,8 @@ public final class RoutedTables implements AutoCloseable {
                         (rows, context) -> List.of(List.of(rows.next())).iterator()),
                 inGroups
                         ? TwoPassRouting.onHostsOfGroups(scanCosts, LiveWorkers.hosts(spark), spec.tuning())
-                        : scanCosts);
+                        : scanCosts,
+                early);
     }
 
     ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
@@ -134,7 +144,8 @@ public final class RoutedTables implements AutoCloseable {
                         ofMappers,
                         (source, context) ->
                                 List.of(reader.read(source.next(), context)).iterator()),
-                sources.stream().map(Source::cost).toList());
+                sources.stream().map(Source::cost).toList(),
+                EarlyFetch.NONE);
         bucketCache.removeAll();
         return counts;
     }
@@ -148,6 +159,10 @@ public final class RoutedTables implements AutoCloseable {
     /** Runs in the background. */
     void removeKeptMatches() {
         matchStore.removeAll(spark);
+    }
+
+    ClaimableUnits atHomes(ClaimableUnits units) {
+        return early.atHomes(units);
     }
 
     MatchStore matchStore() {
@@ -205,11 +220,12 @@ public final class RoutedTables implements AutoCloseable {
     }
 
     private void removeShuffles() {
+        early.close();
         shuffles.all().forEach(Shuffle::remove);
         shuffles = RoundShuffles.NONE;
     }
 
-    private ShuffleCounts route(Routes routes, RDD<List<Rows>> inputs, List<TaskCost> costs) {
+    private ShuffleCounts route(Routes routes, RDD<List<Rows>> inputs, List<TaskCost> costs, EarlyFetch fetching) {
         LOG.info(
                 "Round {} routes cold keys to {} buckets, and {} hot keys to {} sub-partitions",
                 routes.round(),
@@ -218,13 +234,12 @@ public final class RoutedTables implements AutoCloseable {
                 routes.partitions() - routes.firstHotPartition());
         ShuffleCounts counts = new ShuffleCounts(
                 routes, costs.size(), spark.isLocal() || !spec.tuning().fixedOrder());
-        MapReports reports = new MapReports(counts);
-        spark.register(reports);
+        TaskReports<MapperReport> reports = TaskReports.to(spark, each -> counts.add(each.worker(), each.report()));
         TaskWork work = work();
         RDD<Frame> mappers =
                 new MappedRdd<>(inputs, (rows, context) -> work.route(routes, rows.next(), reports, context));
         Shuffle rows = exchange.write(
-                        Exchange.Kind.ROWS, "route " + routes.round(), mappers, costs, routes.partitions())
+                        Exchange.Kind.ROWS, "route " + routes.round(), mappers, costs, routes.partitions(), fetching)
                 .await();
         shuffles = shuffles.withRows(routes.round(), rows);
         return counts;

@@ -77,7 +77,7 @@ public final class SparkStages<R extends Serializable> implements Stages {
 
     @Override
     public ShuffleCounts routeInput(Routes routes) {
-        return tables.routeInput(routes);
+        return tables.routeInput(routes, takesClaims());
     }
 
     @Override
@@ -152,7 +152,7 @@ public final class SparkStages<R extends Serializable> implements Stages {
         };
         var winners = runner.startClaims(
                         stage,
-                        units,
+                        tables.atHomes(units),
                         new ClaimingStage.Tasks<>(
                                 tables::tasks, task, tables.spec().tuning().cores(), won))
                 .await();

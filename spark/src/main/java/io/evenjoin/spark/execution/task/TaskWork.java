@@ -16,6 +16,7 @@ import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.round.Stages.Source;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
+import io.evenjoin.core.shuffle.MapReport;
 import io.evenjoin.core.shuffle.Mapper;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleBlock;
@@ -30,11 +31,11 @@ import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.spark.shuffle.BucketCache;
-import io.evenjoin.spark.shuffle.MapReports;
 import io.evenjoin.spark.shuffle.MatchStore;
 import io.evenjoin.spark.shuffle.RoundShuffles;
 import io.evenjoin.spark.stage.ClaimedUnits;
 import io.evenjoin.spark.stage.TaskClock;
+import io.evenjoin.spark.stage.TaskReports;
 import io.evenjoin.spark.stage.TaskSettings;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -69,7 +70,11 @@ public record TaskWork(
     /** The memory that a task reserves before anything else. With less it would be very slow. */
     private static final long MIN_JOIN_BYTES = 4 << 20;
 
-    public Iterator<Frame> route(Routes routes, List<Rows> inputs, MapReports reports, TaskContext context) {
+    /** {@code ShuffleCounts} counts each mapper once, however many of its attempts report. */
+    public record MapperReport(String worker, MapReport report) implements Serializable {}
+
+    public Iterator<Frame> route(
+            Routes routes, List<Rows> inputs, TaskReports<MapperReport> reports, TaskContext context) {
         TaskMemory memory = TaskMemory.reserve(context, Mapper.memoryBytes(spec, routes));
         List<Mapper> mappers = new ArrayList<>();
         Iterator<Frame> frames = Iterators.flatMap(inputs.iterator(), rows -> {
@@ -82,8 +87,7 @@ public record TaskWork(
             return mappers.get(mappers.size() - 1);
         });
         return Iterators.thenRun(frames, () -> {
-            reports.add(
-                    new MapReports.Entry(ExecutorState.self().name(), Mapper.report(context.partitionId(), mappers)));
+            reports.add(new MapperReport(ExecutorState.self().name(), Mapper.report(context.partitionId(), mappers)));
             memory.close();
         });
     }
