@@ -352,6 +352,30 @@
       </build>
     </profile>
 
+    <!-- .ci/format-scala gives it the files. It is no default, since the older ones stay as they are. -->
+    <profile>
+      <id>scalafmt</id>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>com.diffplug.spotless</groupId>
+            <artifactId>spotless-maven-plugin</artifactId>
+            <configuration>
+              <scala>
+                <includes>
+                  <include>src/**/*.scala</include>
+                </includes>
+                <scalafmt>
+                  <version>3.9.7</version>
+                  <file>${maven.multiModuleProjectDirectory}/config/scalafmt.conf</file>
+                </scalafmt>
+              </scala>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+
     <!-- The fast tests, of which only that of the plans starts Spark. -Dtest overrides the list. -->
     <profile>
       <id>quick</id>
