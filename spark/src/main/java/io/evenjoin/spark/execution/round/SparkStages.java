@@ -80,7 +80,7 @@ public final class SparkStages<R extends Serializable> implements Stages, Stages
 
     @Override
     public ShuffleCounts routeInput(Routes routes) {
-        return tables.routeInput(routes, takesClaims());
+        return tables.routeInput(routes, claims().isPresent());
     }
 
     @Override
