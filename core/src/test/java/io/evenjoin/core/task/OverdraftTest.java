@@ -18,10 +18,6 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class OverdraftTest {
-    private static final Runnable MUST_NOT_WAIT = () -> {
-        throw new CancellationException();
-    };
-
     private final List<ExecutorService> threads = new ArrayList<>();
     private Overdraft overdraft = new Overdraft(100, Duration.ofDays(1));
 
@@ -34,7 +30,7 @@ class OverdraftTest {
 
         /** Returns whether it was admitted without waiting. */
         boolean owesAtOnce(Object purpose, long bytes) {
-            return CompletableFuture.runAsync(() -> overdraft.owe(purpose, bytes, MUST_NOT_WAIT), thread)
+            return CompletableFuture.runAsync(() -> overdraft.owe(purpose, bytes, OverdraftTest::mustNotWait), thread)
                     .handle((done, failure) -> failure == null)
                     .join();
         }
@@ -122,7 +118,8 @@ class OverdraftTest {
     void aKilledTaskLeavesNoClaim() {
         assertThat(new Task().owesAtOnce("a", 60)).isTrue();
 
-        assertThatThrownBy(() -> overdraft.owe("b", 60, MUST_NOT_WAIT)).isInstanceOf(CancellationException.class);
+        assertThatThrownBy(() -> overdraft.owe("b", 60, OverdraftTest::mustNotWait))
+                .isInstanceOf(CancellationException.class);
 
         assertThat(new Task().owesAtOnce("c", 40)).isTrue();
     }
@@ -150,5 +147,9 @@ class OverdraftTest {
                 .forEach(CompletableFuture::join);
 
         assertThat(most.get()).isBetween(200L, 300L);
+    }
+
+    private static void mustNotWait() {
+        throw new CancellationException();
     }
 }
