@@ -9,3 +9,5 @@ CREATE TABLE bucket_partitions (v BIGINT, day INT) USING parquet OPTIONS (partit
 CREATE TABLE run_done (v BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '/tmp/evenjoin-fixtures/run_done/table';
 CREATE TABLE run_killed (v BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '/tmp/evenjoin-fixtures/run_killed/table';
 CREATE TABLE run_whole (v BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '/tmp/evenjoin-fixtures/run_whole/table';
+CREATE TABLE run_twice (v BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '/tmp/evenjoin-fixtures/run_twice/table';
+CREATE TABLE run_partition (v BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '/tmp/evenjoin-fixtures/run_partition/table';

@@ -11,10 +11,9 @@ import io.evenjoin.spark.operator.OperatorRules
 import io.evenjoin.spark.plan.{CheckStoredSums, MarkUses, PlanRules, UnlessOff}
 import io.evenjoin.spark.pruning.RestateFilters
 import io.evenjoin.spark.rerun.{ChecksummedCache, RerunRules}
-import io.evenjoin.spark.retry.NoteCommands
 import io.evenjoin.spark.scan.{SparksParquetScans, VectoredReads, VersionedScans}
 import io.evenjoin.spark.script.RunIdStrategy
-import io.evenjoin.spark.sql.{RefuseLaterInput, SessionInputs, SqlRules}
+import io.evenjoin.spark.sql.{SqlRules}
 import io.evenjoin.spark.stage.QueryWatch
 import io.evenjoin.spark.statement.NoteDeletions
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
@@ -57,7 +56,6 @@ import org.apache.spark.sql.SparkSessionExtensions
  *      |           ReplaceTableStrategy                  so special writes come before the general one.
  *      |           EvenJoinStrategy
  *      |           PartialAggregationStrategy, AsOfJoins
- *      |           NoteCommands                          It plans a statement's root, which the others must have seen.
  *      v
  *   adaptive     AggregateBeforeJoin.AfterShuffle        After each stage, Spark optimizes and plans again.
  *      |         KeepWriteSafe                           A new plan that takes a write from evenjoin is refused.
@@ -97,8 +95,6 @@ private object EvenJoinRules {
     SqlRules.settleWrite(extensions) // 5
 
     extensions.injectPlannerStrategy(_ => NoteDeletions)
-    extensions.injectPlannerStrategy(_ => RefuseLaterInput)
-    extensions.injectPlannerStrategy(_ => SessionInputs)
     extensions.injectPlannerStrategy(_ => RunIdStrategy)
     injectTableFormats(extensions) // The end of 5, and the start of 6 and 7.
 
@@ -106,7 +102,6 @@ private object EvenJoinRules {
     AggregateRules.plan(extensions)
     AsOfRules.plan(extensions)
     extensions.injectPlannerStrategy(_ => ComputedOnceStrategy)
-    extensions.injectPlannerStrategy(_ => NoteCommands)
 
     extensions.injectColumnar(_ => VersionedScans) // 7
     extensions.injectColumnar(_ => SparksParquetScans)

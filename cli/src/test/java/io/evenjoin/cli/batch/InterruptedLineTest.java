@@ -77,23 +77,6 @@ class InterruptedLineTest {
         assertThat(night.rows(SUMS)).isEqualTo("200 9900");
     }
 
-    /** The first run's rows differ from the rerun's, as if its version had a bug. */
-    @Test
-    void otherRowsOfAnOlderRevisionAreNotCompleted() throws Exception {
-        Path manifest = staged("_manifest.json");
-        Files.writeString(manifest, Files.readString(manifest).replaceFirst("(\"revision\" : )\\d+", "$12"));
-        try (Stream<Path> files = Files.list(staged("day=2"))) {
-            Path file = files.findFirst().orElseThrow();
-            night.work().write("wrong.parquet", "SELECT 777::BIGINT v");
-            Files.move(night.work().path("wrong.parquet"), file, StandardCopyOption.REPLACE_EXISTING);
-        }
-        String arrived = night.rows(SUMS);
-
-        assertThat(all(night.run(TABLES + APPEND), "error")).isEqualTo("AMBIGUOUS_RERUN");
-
-        assertThat(night.rows(SUMS)).isEqualTo(arrived);
-    }
-
     @Test
     void aLineThatDiedAfterItsMarkDoesNotBlockTheNextNight() throws Exception {
         Path manifest = staged("_manifest.json");

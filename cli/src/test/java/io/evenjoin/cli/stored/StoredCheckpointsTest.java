@@ -54,7 +54,7 @@ class StoredCheckpointsTest {
     }
 
     @Test
-    void itsRerunDoesNotSucceedOverAPartIfItsInputNowGivesNoRows() throws Exception {
+    void itsRerunCompletesTheCommitEvenIfItsInputNowGivesNoRows() throws Exception {
         stored.unpack("0.3.0");
         try (Stream<Path> all = Files.walk(ROOT.resolve("interrupted/warehouse/made"))) {
             for (Path file :
@@ -63,11 +63,10 @@ class StoredCheckpointsTest {
             }
         }
 
-        Run run = batch("interrupted", text -> text);
+        batch("interrupted", text -> text).succeeded();
 
-        assertThat(run.exitCode()).isEqualTo(2);
-        assertThat(run.out()).contains("AMBIGUOUS_RERUN", "complete, to finish that run");
-    }
+assertThat(stored.totals("interrupted/log/day=*")).isEqualTo("102 4948");
+}
 
     @EachRelease
     void anAppendThatHadChangedNothingRunsAgain(String release) throws Exception {

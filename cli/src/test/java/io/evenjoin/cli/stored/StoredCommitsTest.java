@@ -1,5 +1,7 @@
 package io.evenjoin.cli.stored;
 
+import org.junit.jupiter.api.Test;
+import org.apache.commons.io.FileUtils;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -45,12 +47,12 @@ class StoredCommitsTest {
         spark = builder.getOrCreate();
     }
 
-    /** This pins the digests by which a rerun recognises its statement. */
+    /** Unpacking has given the inputs other versions, so the rerun has to ask. */
     @EachRelease
     void anAppendIsCompleted(String release) throws Exception {
         open(release, "appended/table", 52);
 
-        spark.sql("INSERT INTO appended" + ROWS);
+        askedAndAnswered("INSERT INTO appended" + ROWS, "complete");
 
         assertThat(stored.totals("appended/table/day=*")).isEqualTo("102 4948");
         assertThat(stored.records("appended")).isEmpty();
@@ -64,7 +66,7 @@ class StoredCommitsTest {
                         .parquet(StoredFiles.ROOT + "/partitions/table")
                         .count())
                 .hasMessageContaining("interrupted");
-        spark.sql("INSERT OVERWRITE partitions" + ROWS);
+        runAgain(release, "INSERT OVERWRITE partitions" + ROWS);
 
         assertThat(stored.totals("partitions/table/day=*")).isEqualTo("100 4950");
         assertThat(stored.records("partitions")).isEmpty();
@@ -85,7 +87,7 @@ class StoredCommitsTest {
 
     /** Version 0.2.0 had no such record. */
     @ParameterizedTest
-    @ValueSource(strings = {"4dc6c761", "0.3.0"})
+    @ValueSource(strings = {"4dc6c761", "0.3.0", "0.4.0"})
     void aCatalogLearnsThePartitionsOfACommittedResult(String release) throws Exception {
         open(release, "uncatalogued/table", 100);
         // The record is for the table that was created at this second, as a metastore would still have it.
@@ -118,13 +120,13 @@ class StoredCommitsTest {
     void anOverwriteOnAnObjectStoreIsRunAgain(String release) throws Exception {
         open(release, "bucket/partitions", 52);
 
-        spark.sql("INSERT OVERWRITE bucket_partitions" + ROWS);
+        runAgain(release, "INSERT OVERWRITE bucket_partitions" + ROWS);
 
         assertThat(stored.totals("bucket/partitions/day=*")).isEqualTo("100 4950");
         assertThat(stored.records("bucket/partitions")).isEmpty();
     }
 
-    /** This pins the digests by which a retry recognises its statement, whose inputs unpacking has given other versions. */
+    /** This pins the hashes by which a retry finds its record. */
     @EachReleaseSince03
     void aRunTakesEffectOnce(String release) throws Exception {
         open(release, "run_killed/table", 52);
@@ -144,6 +146,41 @@ class StoredCommitsTest {
         spark.sql("INSERT INTO run_done" + ROWS);
 
         assertThat(stored.totals("run_done/table/day=*")).isEqualTo("202 9898");
+    }
+
+    @Test
+    void aWriteOf04StandsOnlyForItsPartition() throws Exception {
+        open("0.4.0", "run_partition/table", 100);
+        spark.conf().set("spark.evenjoin.runId", "night");
+
+        for (int day = 0; day < 2; day++) {
+            spark.sql("INSERT INTO run_partition PARTITION (day = " + day + ") SELECT v FROM l JOIN r USING (k)");
+        }
+
+        assertThat(stored.totals("run_partition/table/day=*")).isEqualTo("200 9900");
+    }
+
+    @Test
+    void aReceiptOf04StandsForARecordThatWasLeftBehind() throws Exception {
+        open("0.4.0", "run_done/table", 102);
+        FileUtils.deleteDirectory(StoredFiles.ROOT.resolve("run_done/.table.evenjoin-runs").toFile());
+        spark.conf().set("spark.evenjoin.runId", "night");
+
+        spark.sql("INSERT INTO run_done" + ROWS);
+
+        assertThat(stored.totals("run_done/table/day=*")).isEqualTo("102 4948");
+    }
+
+    @Test
+    void aRunOf04WithSeveralWritesOrACommandAsksForThatVersion() throws Exception {
+        open("0.4.0", "run_twice/table", 200);
+        spark.conf().set("spark.evenjoin.runId", "night");
+
+        assertThatThrownBy(() -> spark.sql("INSERT INTO run_twice" + ROWS)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "Finish that run");
+        assertThatThrownBy(() -> spark.table("l").write().mode("overwrite").parquet(StoredFiles.ROOT + "/run_command/table"))
+                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "Finish that run");
+
+        assertThat(stored.select("count(*)", "run_twice/table/day=*")).isEqualTo("200");
     }
 
     /** The first is another job's rewrite of the folder, and the second an overwrite that the run had made before its append. */
@@ -173,6 +210,15 @@ class StoredCommitsTest {
                 .as("the rows that a plain reader finds")
                 .isEqualTo("" + rows);
         Files.readAllLines(StoredFiles.SOURCES.resolve("tables.sql")).forEach(spark::sql);
+    }
+
+    /** Version 0.4 recorded a digest of an overwrite that no later version computes. */
+    private void runAgain(String release, String overwrite) {
+        if (release.equals("0.4.0")) {
+            assertThatThrownBy(() -> spark.sql(overwrite)).hasMessageContainingAll(CHOICE, "keep");
+            spark.conf().set(CHOICE, "keep");
+        }
+        spark.sql(overwrite);
     }
 
     private void askedAndAnswered(String statement, String choice) {

@@ -116,7 +116,7 @@ class StoredResultsTest {
         assertThat(retry.path("already_committed").asBoolean()).isTrue();
         join(out, List.of(), "--run-id=next").failed(2, "OUTPUT_EXISTS", "run_joined");
         join(out, List.of(), "--run-id=night", "--how=left", "--overwrite")
-                .failed(2, "AMBIGUOUS_RERUN", "an earlier version");
+                .failed(2, "AMBIGUOUS_RERUN", "a run id of its own");
     }
 
     /** A command cannot resume here, since unpacking has given the inputs other versions. So this asks for the work by its own id. */

@@ -171,8 +171,8 @@ public enum Setting {
     RUN_ID(
             "runId",
             "",
-            "A scheduler's name for this run, the same in each retry. A write then completes what that run has begun,"
-                    + " and does nothing if it has committed, even if the inputs have changed since."),
+            "A scheduler's name for this run, the same in each retry. It names one write to each target. A retry completes that write,"
+                    + " or does nothing if it has committed, even if the inputs have changed since. Other changes of rows are refused."),
     MAX_FAN_OUT("maxFanOut", "64", "The most sub-partitions that one side of a hot key is routed to in one round."),
     MAX_BUCKETS(
             "maxBuckets",

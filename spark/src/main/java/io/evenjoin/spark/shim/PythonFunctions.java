@@ -42,34 +42,6 @@ public final class PythonFunctions implements Serializable {
         return PythonEvalType.toString(udf.evalType()).endsWith("_ITER_UDF");
     }
 
-    /** The function's code and the values that it holds, as the text of their bytes. */
-    public static String pickled(PythonUDF udf) {
-        return udf.func().command().mkString(" ");
-    }
-
-    public static byte[] pickleOf(PythonUDF udf) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        for (Iterator<Object> each = udf.func().command().iterator(); each.hasNext(); ) {
-            bytes.write((Byte) each.next());
-        }
-        return bytes.toByteArray();
-    }
-
-    /** The driver's copies of the folders and archives from which its workers import, besides installed packages. */
-    public static List<String> searchPathOf(PythonUDF udf) {
-        String shipped = SparkFiles.getRootDirectory();
-        List<String> places = new ArrayList<>(List.of(shipped, "."));
-        udf.func().pythonIncludes().forEach(archive -> places.add(shipped + "/" + archive));
-        Stream.of(udf.func().envVars().get("PYTHONPATH"), System.getenv("PYTHONPATH"))
-                .filter(Objects::nonNull)
-                .forEach(path -> places.addAll(List.of(path.split(File.pathSeparator, -1))));
-        return places;
-    }
-
-    public static boolean hasBroadcast(PythonUDF udf) {
-        return !udf.func().broadcastVars().isEmpty();
-    }
-
     /** The arguments that the JVM computes. */
     public static Seq<Expression> argumentsOf(PythonUDF udf) {
         return chain(udf).get(0).children().toList();

@@ -1,5 +1,2 @@
-/**
- * Recognises a statement when it is run again, and compares the rows of two of its runs. Start at {@code
- * StatementDigest}.
- */
+/** Knows the running statement: its run id, and the digest by which a rerun recognises its work. Start at {@code RunStatement}. */
 package io.evenjoin.spark.statement;

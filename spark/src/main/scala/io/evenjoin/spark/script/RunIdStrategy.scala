@@ -1,95 +1,113 @@
 package io.evenjoin.spark.script
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
-import io.evenjoin.spark.plan.FallbackCode.COLUMNS
+import io.evenjoin.spark.plan.FallbackCode.{COLUMNS, NOTHING_TO_WRITE}
 import io.evenjoin.spark.settings.Setting
-import io.evenjoin.spark.sql.{CommittedInsert, OverwriteOfOwnInput, ReplaceTableStrategy, WritePolicy}
+import io.evenjoin.spark.sql.{CommittedInsert, ReplaceTableStrategy, WritePolicy}
 import io.evenjoin.spark.statement.RunningStatement
 import io.evenjoin.storage.commit.FolderOutput
 import org.apache.spark.sql.{SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.SQLConfHelper
-import org.apache.spark.sql.catalyst.plans.logical.{AppendData, LogicalPlan, RowLevelWrite, V2CreateTableAsSelectPlan}
-import org.apache.spark.sql.connector.write.RowLevelOperation
+import org.apache.spark.sql.catalyst.catalog.CatalogTable
+import org.apache.spark.sql.catalyst.plans.logical.{Command, LogicalPlan, V2CreateTableAsSelectPlan, V2WriteCommand}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
-import org.apache.spark.sql.execution.command.{CreateDataSourceTableAsSelectCommand, LoadDataCommand}
-import org.apache.spark.sql.execution.datasources.{InsertIntoDataSourceCommand, InsertIntoHadoopFsRelationCommand, SaveIntoDataSourceCommand}
+import org.apache.spark.sql.execution.command.{AlterTableRenameCommand, CreateDataSourceTableAsSelectCommand, DataWritingCommand, DropTableCommand}
+import org.apache.spark.sql.execution.datasources.{DataSource, FileFormat, InsertIntoHadoopFsRelationCommand}
+import org.apache.spark.sql.execution.datasources.v2.FileDataSourceV2
+import scala.util.Try
 
 /**
- * Refuses the writes under a run id that can leave no record of it, and that a retry would apply again. It plans nothing.
+ * Under a run id, refuses every change of rows that cannot be recorded as one write to one target. It plans nothing.
  *
  * {{{
- *   a write of files that gets our commit           keeps the id there, whichever writer makes the files
- *   any other append, MERGE or UPDATE               is refused
- *   any other overwrite or DELETE whose rows may    is refused
- *   come from its own table
- *   the rest of those, and CREATE TABLE             run again in a retry
+ *   a write of files that gets our commit, on a local disk or HDFS     keeps the id, whichever writer makes the files
+ *   any other write                                                    is refused
+ *   a command that deletes rows, or takes them from under their name   is refused
+ *   a query, or a command that only defines or describes something     runs
  * }}}
  */
 object RunIdStrategy extends SparkStrategy with SQLConfHelper {
 
-  /** By name, since they are Delta's, or new in Spark 4.2. */
-  private val Updates = Set("MergeIntoCommand", "UpdateCommand", "InsertOnlyMerge")
+  /** By name, since some are Hive's or Delta's, and others differ between lines of Spark. */
+  private val Writes =
+    ("(SaveIntoDataSource|InsertIntoDataSource|LoadData|CreateHiveTableAsSelect|CreateDeltaTable|MergeInto|Update|CloneTable|RestoreTable)Command" +
+      "|InsertOnlyMerge|MergeIntoTable|UpdateTable").r
 
-  override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
-    case _ if Setting.RUN_ID.text(conf).isEmpty => Nil
-    case write: InsertIntoHadoopFsRelationCommand if write.mode == SaveMode.Append =>
-      if (isOneOfSeveral(SparkSession.active, write)) throw refusal("it inserts twice into one target")
-      // Spark has its own error for columns that it cannot write.
-      for (why <- CommittedInsert.of(write).flatMap(_.left.toOption) if why.code != COLUMNS && !WritePolicy.hasOurCommit(write)) throw refusal(why.why)
-      Nil
-    // Its retry would find the table, and be another statement.
-    case create: CreateDataSourceTableAsSelectCommand
-        if create.mode == SaveMode.Append && !SparkSession.active.sessionState.catalog.tableExists(create.table.identifier) =>
-      throw refusal(s"it appends to ${create.table.identifier}, which must be created first")
-    case _ if changesRowsAgain(plan) && !RunningStatement.outermost(SparkSession.active).exists(makesNewTable) =>
-      // Spark plans an append to a missing table of a table format as CREATE TABLE AS, and does not say so.
-      val ifCreated = if (plan.isInstanceOf[AppendData]) ". If an earlier try of it has created the table, that try's rows are there" else ""
-      throw refusal(s"${plan.nodeName} is committed by Spark or by the table's format$ifCreated")
-    case _ =>
-      val spark = SparkSession.active
-      def isTooLate = RunningStatement.outermost(spark).exists(hasBegun(_, plan))
-      for (reading <- new OverwriteOfOwnInput(spark).in(plan) if !keepsId(spark, plan) && !isTooLate) {
-        throw refusal(s"$reading, and its commit cannot keep the id")
-      }
-      Nil
+  private val Removals =
+    ("(Truncate(Delta)?Table|DropTable|AlterTableDropPartition|AlterTableRename(Partition)?|AlterTableSetLocation|DropDatabase|Delete)Command" +
+      "|Truncate(Table|Partition)|Drop(Table|Partitions|Namespace)|Rename(Table|Partitions)|ReplaceTable|SetTableLocation|DeleteFromTable(WithFilters)?").r
+
+  override def apply(plan: LogicalPlan): Seq[SparkPlan] = {
+    if (Setting.RUN_ID.text(conf).nonEmpty) check(SparkSession.active, plan)
+    Nil
   }
 
-  /** Its inserts could not be told apart in a retry. */
-  private def isOneOfSeveral(spark: SparkSession, write: InsertIntoHadoopFsRelationCommand): Boolean =
-    RunningStatement.query(spark).nonEmpty && RunningStatement.asAnalysed(spark, write).isEmpty
+  private def check(spark: SparkSession, plan: LogicalPlan): Unit = plan match {
+    case write: InsertIntoHadoopFsRelationCommand => requireOurCommit(spark, write)
+    case create: CreateDataSourceTableAsSelectCommand => checkCreation(spark, create, create.table, create.mode)
+    case save if save.nodeName == "SaveAsV1TableCommand" =>
+      for (table <- save.productIterator.collectFirst { case table: CatalogTable => table }; mode <- save.productIterator.collectFirst { case mode: SaveMode => mode }) {
+        checkCreation(spark, save, table, mode)
+      }
+    case _: V2WriteCommand | _: V2CreateTableAsSelectPlan | _: DataWritingCommand => throw notOurs(plan)
+    case _: Command =>
+      plan.nodeName match {
+        case Writes(_*) => throw notOurs(plan)
+        case Removals(_*) if !isOfAView(plan) =>
+          throw refusal(
+            s"${plan.nodeName} removes rows, and a retry would run it again and then skip the write that follows",
+            "In place of a TRUNCATE, DELETE or DROP and an INSERT, write one INSERT OVERWRITE, or saveAsTable in the mode overwrite. " +
+              s"Otherwise unset ${Setting.RUN_ID.key} for this statement, and for any write that fills its table again.")
+        case _ =>
+      }
+    case _ =>
+  }
 
-  private def keepsId(spark: SparkSession, overwrite: LogicalPlan): Boolean = {
-    def hasRenames(write: InsertIntoHadoopFsRelationCommand) =
-      FolderOutput.supports(spark.sessionState.newHadoopConfWithOptions(write.options), write.outputPath)
-    overwrite match {
-      case write: InsertIntoHadoopFsRelationCommand => hasRenames(write) && WritePolicy.hasOurCommit(write)
-      case _ => ReplaceTableStrategy.commandFor(overwrite).exists(command => hasRenames(command.write))
+  private def requireOurCommit(spark: SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit = {
+    if (!FolderOutput.supports(spark.sessionState.newHadoopConfWithOptions(write.options), write.outputPath)) {
+      throw refusal(
+        s"${write.outputPath} is not on a local disk or HDFS",
+        s"Unset ${Setting.RUN_ID.key} for this statement. An overwrite is safe to repeat without it. For an append, use a table format with its own way to retry.")
+    }
+    if (RunningStatement.query(spark).nonEmpty && RunningStatement.asAnalysed(spark, write).isEmpty) {
+      throw refusal("it inserts twice into one target", "Join the two queries by UNION ALL, or make two statements with different ids.")
+    }
+    def keepsPartition = write.ifPartitionNotExists && write.catalogTable.exists { table =>
+      table.tracksPartitionsInCatalog && spark.sessionState.catalog.listPartitions(table.identifier, Some(write.staticPartitions)).nonEmpty
+    }
+    // Spark has its own error for columns that it cannot write.
+    for (why <- CommittedInsert.of(write).flatMap(_.left.toOption) if why.code != COLUMNS && why.code != NOTHING_TO_WRITE) {
+      if (!keepsPartition && !WritePolicy.hasOurCommit(write)) throw refusal(why.why, Unset)
     }
   }
 
-  /** Whether the write is a step of a command that makes a table. That may have dropped the old one, so a refusal would leave none. */
-  private def hasBegun(command: LogicalPlan, write: LogicalPlan): Boolean =
-    command.getClass != write.getClass && (makesNewTable(command) || command.isInstanceOf[CreateDataSourceTableAsSelectCommand])
-
-  private def changesRowsAgain(plan: LogicalPlan): Boolean = plan match {
-    case _: AppendData => true
-    case rows: RowLevelWrite => rows.operation.command != RowLevelOperation.Command.DELETE
-    case save: SaveIntoDataSourceCommand => save.mode == SaveMode.Append
-    case insert: InsertIntoDataSourceCommand => !insert.overwrite
-    case load: LoadDataCommand => !load.isOverwrite
-    // Its first flag says whether it overwrites.
-    case _ if plan.nodeName == "InsertIntoHiveTable" => plan.productIterator.collectFirst { case flag: Boolean => flag }.contains(false)
-    case _ if plan.nodeName == "CreateDeltaTableCommand" => plan.productIterator.contains(SaveMode.Append)
-    case _ => Updates(plan.nodeName)
+  /** The write inside such a command is checked too, but Spark may have dropped the old table by then. */
+  private def checkCreation(spark: SparkSession, command: LogicalPlan, table: CatalogTable, mode: SaveMode): Unit = {
+    val exists = spark.sessionState.catalog.tableExists(table.identifier)
+    val source = Try(DataSource.lookupDataSource(table.provider.getOrElse(""), conf))
+    if (!source.toOption.exists(kind => Seq(classOf[FileFormat], classOf[FileDataSourceV2]).exists(_.isAssignableFrom(kind))) && !(exists && mode == SaveMode.Append)) {
+      throw notOurs(command)
+    }
+    // Its retry would find the table, and be another statement.
+    if (mode == SaveMode.Append && !exists) throw refusal(s"it appends to ${table.identifier}, which must be created first", "Create the table by CREATE TABLE IF NOT EXISTS.")
+    if (mode == SaveMode.Overwrite && exists && ReplaceTableStrategy.commandFor(command).isEmpty) {
+      throw refusal(s"Spark would drop ${table.identifier} before it writes", s"Use INSERT OVERWRITE, or unset ${Setting.RUN_ID.key} for this statement.")
+    }
   }
 
-  /** Such a command fills its table by an append. */
-  private def makesNewTable(command: LogicalPlan): Boolean = command.isInstanceOf[V2CreateTableAsSelectPlan] ||
-    (Set("CreateHiveTableAsSelectCommand", "SaveAsV1TableCommand")(command.nodeName) && !command.productIterator.contains(SaveMode.Append))
+  /** The commands for tables also drop and rename views. */
+  private def isOfAView(command: LogicalPlan): Boolean = command match {
+    case drop: DropTableCommand => drop.isView
+    case rename: AlterTableRenameCommand => rename.isView
+    case _ => false
+  }
 
-  private def refusal(reason: String) = new EvenJoinException(
-    ErrorCode.UNSUPPORTED_WRITE,
-    s"This statement has a run id, but a retry would apply it again: $reason. It has written nothing.",
+  private def Unset =
     s"Unset ${Setting.RUN_ID.key} for this statement, and make it safe to repeat: overwrite its partitions from another table, " +
-      "MERGE on a key, or give Delta its options txnAppId and txnVersion.")
+      "MERGE on a key, or give Delta its options txnAppId and txnVersion."
+
+  private def notOurs(command: LogicalPlan) = refusal(s"${command.nodeName} is committed by Spark or by the table's format", Unset)
+
+  private def refusal(reason: String, remedy: String) =
+    new EvenJoinException(ErrorCode.UNSUPPORTED_WRITE, s"This statement has a run id, but cannot keep it: $reason. It has changed nothing.", remedy)
 }

@@ -4,20 +4,20 @@ import io.evenjoin.core.error.ErrorKind.USER
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.catalog.{CatalogPartitions, PartitionSpellings}
 import io.evenjoin.spark.execution.JoinOutcome
-import io.evenjoin.spark.guard.{ReadWholeCommits, RestoreTables}
+import io.evenjoin.spark.guard.RestoreTables
 import io.evenjoin.spark.plan.Fallback
 import io.evenjoin.spark.scan.{RealPaths, ScannedFiles}
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
-import io.evenjoin.spark.statement.{AppendComparison, RunningStatement, RunStatement, StatementDigest, StatementIdentity}
+import io.evenjoin.spark.statement.{RunningStatement, RunStatement, StatementDigest, TableNames}
 import io.evenjoin.spark.write.{FixedTime, Partitioning}
 import io.evenjoin.storage.commit.{
   Committed, CommitterOutput, FolderOutput, InPlaceOutput, InputDescription, JobDescription, Manifest, Output, PendingCatalog, RerunPolicy,
-  RunRecord, RunWrite, Statement, StorageFailure}
+  RunWrite, Statement, StorageFailure}
 import io.evenjoin.storage.parquet.{DataFile, FileOptions}
 import io.evenjoin.storage.store.Location
 import java.io.FileNotFoundException
-import java.util.{Collections, Locale, Optional}
+import java.util.{Collections, Locale, Optional, UUID}
 import java.util.function.Consumer
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.{SaveMode, SparkSession}
@@ -62,26 +62,18 @@ final class FolderTarget private (
 
   lazy val isOnObjectStore: Boolean = !FolderOutput.supports(hadoop, root)
 
-  private val runId = Some(Setting.RUN_ID.text(spark.sessionState.conf)).filter(_.nonEmpty && ofBatch.isEmpty)
+  private val hasRunId = Setting.RUN_ID.text(spark.sessionState.conf).nonEmpty && ofBatch.isEmpty
 
-  private def inputsUnder(id: String) = new SessionInputs(spark, id, root, RunningStatement.asAnalysed(spark, write).fold(query)(_.query))
+  /** RunIdStrategy refuses a run id on an object store. */
+  private lazy val named: Option[RunStatement] =
+    if (hasRunId && !isOnObjectStore) Some(new RunStatement(spark, write, Location.of(root, hadoop).path, command.staticFolder)) else None
 
-  private lazy val run: Option[RunWrite] = runId.map { id =>
-    // Parquet's options do not change what a reader gets.
-    val format = Seq(write.fileFormat).filter(FileSettings.timestampsIn(_).isEmpty)
-      .map(_.getClass.getName -> write.options.toSeq.filterNot(_._1.equalsIgnoreCase("path")).sorted)
-    val own = new RunStatement(spark, id, write, query, format, command.overwritesDynamically)
-    val record = new RunRecord(hadoop, root, id)
-    val does = new RunWrite.Effect(
-      write.mode == SaveMode.Append, replaced(_).asJava, () => mayReadItsFolder, own.rows, own.unknownPart.toJava, spark.withActive(choiceOnRerun),
-      command.staticFolder, hasOurWriter, inputsUnder(id))
-    new RunWrite(record, RunStatement.attemptOf(spark, id, root, record), own.key, does)
-  }
+  private lazy val run: Option[RunWrite] = named.map(own => runUnder(own, own.id))
 
-  /** Whether an interrupted commit keeps the statement's digest. An overwrite on an object store simply runs again. */
-  private def isResumable = if (isOnObjectStore) effect == Append else effect.isInPlace
+  private def runUnder(own: RunStatement, id: String) =
+    RunWrite.of(hadoop, root, id, own.kind, replaced(_).asJava, spark.withActive(choiceOnRerun), own.shapeIn03)
 
-  private lazy val once = ofBatch.orElse(run.map(own => Once(() => own.id, () => (), id => RunStatement.isId(id) && !own.isOfThisRun(id))))
+  private lazy val once = ofBatch.orElse(run.map(own => Once(() => own.name, () => (), own.namesAnotherWrite)))
 
   /** Looked up only if the write lies over one of our joins, since it lists the folder. */
   private lazy val effect: FolderEffect = {
@@ -90,14 +82,13 @@ final class FolderTarget private (
       catch { case _: FileNotFoundException => None }
     def isPartitioned = entries.exists(_.exists(entry => entry.isDirectory && entry.getPath.getName.contains("=")))
     // Others may write into the same missing folder at once, and these writes cannot start over.
-    def isAmongOthers = (ofBatch.nonEmpty || runId.nonEmpty || !hasOurWriter) && (write.mode == SaveMode.Append || command.overwritesDynamically)
+    def isAmongOthers = (ofBatch.nonEmpty || hasRunId || !hasOurWriter) && (write.mode == SaveMode.Append || command.overwritesDynamically)
     // An object store cannot make a folder appear at once, and a rerun must do as the interrupted run did.
     def mayResumeOnStore = isOnObjectStore && Seq(SaveMode.Append, SaveMode.Overwrite).contains(write.mode)
     def isMissing = entries.isEmpty || (isOnObjectStore && CommitterOutput.isUnfinished(hadoop, root))
     def creates = catalog.isEmpty && !isAmongOthers && !mayResumeOnStore && isMissing
     write.mode match {
       case _ if write.ifPartitionNotExists && catalog.forall(_.has(write.staticPartitions)) =>
-        run.foreach(_.passOver())
         throw WritePolicy.refusal("it is conditional on a partition's absence, and the catalog does not show that")
       case SaveMode.Overwrite if isOnObjectStore && entries.exists(_.exists(entry => entry.isFile && entry.getPath.depth == root.depth)) =>
         throw WritePolicy.refusal("its path is one object, and not a folder")
@@ -107,9 +98,7 @@ final class FolderTarget private (
       case SaveMode.Overwrite if command.overwritesDynamically => ReplaceDynamic
       case SaveMode.Overwrite => if (catalog.nonEmpty || isPartitioned) ReplacePartitioned else ReplaceFlat
       case SaveMode.ErrorIfExists if run.exists(_.mayHaveHappened) => Create(overwrites = false)
-      case _ =>
-        run.foreach(_.passOver())
-        throw WritePolicy.refusal(WritesNothing)
+      case _ => throw WritePolicy.refusal(WritesNothing)
     }
   }
 
@@ -123,9 +112,6 @@ final class FolderTarget private (
     val real = new RealPaths(hadoop)
     folders.exists(new OwnInput(spark, _, real).isPossible(query, RunningStatement.query(spark)))
   }
-
-  /** Whatever its plan shows, the program may then have read a part of an interrupted commit, and put what it found into the query. */
-  private def mayRestOnAPart: Boolean = !ReadWholeCommits.isOn(spark) && effect.overwrites && choiceOnRerun != RerunPolicy.Choice.KEEP
 
   override def query: LogicalPlan = command.query
 
@@ -162,16 +148,15 @@ final class FolderTarget private (
   /** Another driver may finish the interrupted commit that the run's record has shown, so the record is then asked again. */
   override def finishInterrupted(): Option[Committed] = {
     if (!isOnObjectStore && (effect.isInPlace || ownInputs.nonEmpty)) inPlace.requireNothingDisplaced()
-    for (_ <- run; id <- runId) inputsUnder(id).noteWrite()
+    for (own <- named) {
+      own.claim()
+      if (own.id != own.givenId) runUnder(own, own.givenId).requireNoOldEntry()
+    }
     skipIfRecorded()
       .orElse(if (!isOnObjectStore && effect.isInPlace) inPlace.finishInterrupted().toScala else None)
       .orElse(if (run.exists(_.resumes)) skipIfRecorded() else None)
       .orElse {
         if (choiceOnRerun != RerunPolicy.Choice.KEEP) requireWholeInput()
-        RefuseLaterInput.check(spark, query)
-        if (choiceOnRerun != RerunPolicy.Choice.KEEP && run.exists(_.runsAgainOnOtherInputs)) {
-          RefuseLaterInput.requireNoEmptiedInput(spark, RunningStatement.query(spark).getOrElse(query), run.get)
-        }
         None
       }
   }
@@ -184,19 +169,16 @@ final class FolderTarget private (
     NothingWritten
   }
 
-  /** For a write that is not the rerun of an interrupted commit. An append without an id is judged by its rows, since it may be a repair. */
+  /** For a write that is not the rerun of an interrupted commit. */
   private def requireWholeInput(): Unit =
     if (isOnObjectStore) {
-      if (effect.overwrites && (mayRestOnAPart || mayReadItsFolder)) throughCommitter.requireNoInterruptedOverwrite()
+      if (effect.overwrites && mayReadItsFolder) throughCommitter.requireNoInterruptedOverwrite()
       else if (effect.overwrites) throughCommitter.requireNoRerunWithOtherValues()
-    } else {
-      if (effect.isInPlace && mayRestOnAPart) inPlace.requireNoInterruptedOverwrite()
-      if (mayCommitAPart) inPlace.requireNoPartRead()
-    }
+    } else if (mayCommitAPart) inPlace.requireNoPartRead()
 
   private def mayCommitAPart: Boolean = (effect.overwrites || once.nonEmpty) && ownInputs.nonEmpty
 
-  override def idOfRun: Option[String] = run.map(_.id)
+  override def idOfRun: Option[String] = run.map(_.name)
 
   override def hasLostItsNewFolder(failure: Throwable): Boolean = failure match {
     case taken: EvenJoinException => taken.code == ErrorCode.OUTPUT_EXISTS && effect == Create(false) && command.overwritesDynamically
@@ -213,7 +195,12 @@ final class FolderTarget private (
     if (effect == ReplaceStatic) requireOneSpelling(Seq(command.staticFolder))
   }
 
-  override def afterCommit(spark: SparkSession, manifest: Manifest): Unit = if (!hasManySteps && manifest != NothingWritten.manifest) {
+  override def afterCommit(spark: SparkSession, manifest: Manifest): Unit = {
+    if (!hasManySteps && manifest != NothingWritten.manifest) announceWhole(manifest)
+    named.foreach(_.succeeded())
+  }
+
+  private def announceWhole(manifest: Manifest): Unit = {
     try {
       tellSpark(updateCatalog(manifest.files))
       RestoreTables.suspended(ofBatch.foreach(_.record()))
@@ -227,8 +214,7 @@ final class FolderTarget private (
   private def hasInterruptedRun: Boolean =
     if (isOnObjectStore && write.mode == SaveMode.Ignore) CommitterOutput.isUnfinished(hadoop, root)
     else if (isOnObjectStore) write.mode != SaveMode.Overwrite && new CommitterOutput(hadoop, root, statement, "").hasInterruptedRun
-    else inPlace.hasInterruptedRun || (mayRestOnAPart && effect.isInPlace && inPlace.interruptedOverwrite.isPresent) ||
-      (mayCommitAPart && inPlace.halfDoneInput.isPresent)
+    else inPlace.hasInterruptedRun || (mayCommitAPart && inPlace.halfDoneInput.isPresent)
 
   /** For files that another writer has laid out. A swap of the named partition would leave out any others. */
   def requireWithinPartition(files: Seq[DataFile]): Unit =
@@ -260,8 +246,7 @@ final class FolderTarget private (
   private def statement: Statement = {
     val register: Consumer[java.util.List[DataFile]] = files => spark.withActive(announce(files))
     val appends = write.mode != SaveMode.Overwrite
-    val reruns = new RerunPolicy(
-      choiceOnRerun, new AppendComparison(spark, root, write), appends, isOtherLine(_), mayReadPartitions(_), () => ownInputs.nonEmpty)
+    val reruns = new RerunPolicy(choiceOnRerun, appends, isOtherLine(_), mayReadPartitions(_), () => ownInputs.nonEmpty)
     new Statement(
       files => {
         if (effect == ReplaceDynamic) requireOneSpelling(foldersOf(files))
@@ -287,26 +272,35 @@ final class FolderTarget private (
   }
 
   /** Whether it is an overwrite that can simply run again, as far as its plan shows. */
-  private def isRepeatable = effect.overwrites && !(runId.nonEmpty && isResumable) && !mayReadItsFolder
+  private def isRepeatable = effect.overwrites && run.isEmpty && !mayReadItsFolder
 
   /** The digest by which a rerun is recognised. A line of a batch has no program that could hide a read of its folder. */
   private def digest(replaced: Seq[String]): Option[Statement.Digest] =
     if (isRepeatable && (once.nonEmpty || !hasManySteps)) None
-    else if (once.nonEmpty) once.map(_.id()).map(Statement.Digest.ofLine)
+    else if (once.nonEmpty) once.map(_.id()).map(Statement.Digest.ofName)
     else {
-      val change = Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name))
-      val real = new RealPaths(hadoop)
-      val folders = for (base <- Seq(root, real.ofFolder(root)).distinct; folder <- replaced) yield Location.child(base, folder)
-      def isReplaced(file: Path) = folders.nonEmpty && Seq(file, real.ofFile(file)).distinct.exists(path => folders.exists(isIn(path, _)))
+      val change = Seq(effect.description, command.staticFolder, write.outputColumnNames, write.partitionColumns.map(_.name))
       val written = RunningStatement.query(spark)
-      // To complete an overwrite that has not read its folder would keep what others have added since.
-      val isInDoubt = effect.overwrites && ownInputs.isEmpty && written.exists(OwnInput.hasRowsOfAProgram)
-      val layout = Seq(effect.description, write.partitionColumns.map(_.name))
-      val identity = written.filter(_ => !isInDoubt).flatMap(StatementIdentity.of(_, write.outputColumnNames, layout).toOption)
-      val digest = StatementDigest.of(spark, query, written, change, ignored = isReplaced, isInDoubt)
-      if (!isRepeatable) Some(digest.withIdentity(identity.getOrElse("")))
-      else written.map(plan => digest.withoutText.withIdentity(identity.filter(_ => !OwnInput.hasFunctions(plan)).getOrElse("")))
+      def unique = UUID.randomUUID.toString.replace("-", "")
+      Some(
+        if (isRepeatable) Statement.Digest.ofRepeatableOverwrite(written.flatMap(identityOf(_, change)).getOrElse(unique))
+        else Statement.Digest.ofRows(digestOfRows(written, change, replaced).getOrElse(unique)))
     }
+
+  /** A function or an unknown source may read the folder, and other constants may have been taken from it. */
+  private def identityOf(written: LogicalPlan, change: Seq[Any]): Option[String] = {
+    val tables = TableNames.in(written)
+    if (OwnInput.hasFunctions(written) || tables.contains(None)) None else StatementDigest.formOf(written, change :+ tables)
+  }
+
+  private def digestOfRows(written: Option[LogicalPlan], change: Seq[Any], replaced: Seq[String]): Option[String] = {
+    val real = new RealPaths(hadoop)
+    val folders = for (base <- Seq(root, real.ofFolder(root)).distinct; folder <- replaced) yield Location.child(base, folder)
+    def isReplaced(file: Path) = folders.nonEmpty && Seq(file, real.ofFile(file)).distinct.exists(path => folders.exists(isIn(path, _)))
+    // To complete an overwrite that has not read its folder would keep what others have added since.
+    if (effect.overwrites && ownInputs.isEmpty && written.exists(OwnInput.hasRowsOfAProgram)) None
+    else StatementDigest.ofRows(spark, query, written, change, isReplaced, allowsChance = true)
+  }
 
   /** A commit of many steps calls this before its last step, so that a crash here still counts as an interruption. */
   private def announce(files: java.util.List[DataFile]): Unit = {
@@ -387,17 +381,6 @@ object FolderTarget extends SQLConfHelper {
   private[sql] def hasInterruptedRun(write: InsertIntoHadoopFsRelationCommand): Boolean =
     try new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, None).hasInterruptedRun
     catch { case refusal: EvenJoinException if refusal.code.kind == USER => false }
-
-  /** Whether the write has a run id, under which it may already have added its rows. */
-  private[sql] def hasReceipt(write: InsertIntoHadoopFsRelationCommand): Boolean =
-    new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, None).run.exists(_.mayHaveHappened)
-
-  /** Whether a write that is only for a missing target will find one that its retry has just emptied. */
-  private[sql] def findsItsTargetEmptied(write: InsertIntoHadoopFsRelationCommand): Boolean = {
-    val target = new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, None)
-    target.run.exists(_.hasLostItsRows) &&
-      (if (write.ifPartitionNotExists) target.catalog.exists(_.has(write.staticPartitions)) else target.root.getFileSystem(target.hadoop).exists(target.root))
-  }
 
   private[spark] def choiceOnRerun: RerunPolicy.Choice = {
     val names = RerunPolicy.Choice.values.toSeq.map(_.name.toLowerCase(Locale.ROOT))

@@ -6,7 +6,6 @@ import io.evenjoin.spark.scan.{FirstVersionSources, ScannedFiles}
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.statement.StatementDigest
 import io.evenjoin.spark.write.{InputFiles, Partitioning, SizeLimit, WriteRequest}
-import io.evenjoin.storage.commit.Statement.Reads
 import io.evenjoin.storage.commit.{Manifest, Output}
 import io.evenjoin.storage.parquet.FileOptions
 import java.util.UUID
@@ -89,10 +88,8 @@ object JoinStatement {
     else if (LinkedFolders.isLink(write.outputPath)) Left("its folder is a symbolic link")
     else FileSettings.unsupported(write.query.schema).toLeft(()).flatMap(_ => FileSettings.of(Map.empty, types, timestamps))
       .left.map(_.why).flatMap { files =>
-      def id(query: LogicalPlan) = {
-        val digest = StatementDigest.of(spark, query, None, names :+ files.toString :+ settings, ignored = _ => false)
-        if (digest.reads == Reads.FILES) digest.text else UUID.randomUUID.toString
-      }
+      def id(query: LogicalPlan) =
+        StatementDigest.ofRows(spark, query, None, names :+ files.toString :+ settings, _ => false, allowsChance = false).getOrElse(UUID.randomUUID.toString)
       of(execution, new Directory(write.outputPath, execution.optimizedPlan, names, files), id)
     }
   }

@@ -4,7 +4,6 @@ import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.plan.{EvenJoinHint, LateJoins, UnbuiltScans}
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.storage.commit.RerunPolicy
-import org.apache.spark.sql.SaveMode
 import org.apache.spark.sql.catalyst.expressions.{Exists, ListQuery, SubqueryExpression}
 import org.apache.spark.sql.catalyst.plans.logical.{Join, JoinHint, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -19,24 +18,14 @@ import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationComm
 object KeepRerunOurs extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan match {
     case write: InsertIntoHadoopFsRelationCommand
-        if hasRunId && isConditional(write) && FolderTarget.choiceOnRerun != RerunPolicy.Choice.KEEP && FolderTarget.findsItsTargetEmptied(write) =>
-      throw new EvenJoinException(
-        ErrorCode.AMBIGUOUS_RERUN,
-        s"This session has deleted the rows that this statement has written to ${write.outputPath}, but the statement writes only a missing target.",
-        "Drop that partition or folder, and run the statement again.")
-    case write: InsertIntoHadoopFsRelationCommand
         if LateJoins.mayJoin(write.query) && mayBeSparks(write) && (hasRunId || FolderTarget.hasInterruptedRun(write)) =>
-      // RunIdStrategy refuses an append that cannot have our commit.
-      def isSafe = CommittedInsert.of(LateJoins.madeIn(write)).exists(_.isRight) ||
-        (hasRunId && (write.mode == SaveMode.Append || !(FolderTarget.hasInterruptedRun(write) || (!isConditional(write) && FolderTarget.hasReceipt(write)))))
+      // RunIdStrategy refuses a write that cannot have our commit.
+      def isSafe = hasRunId || CommittedInsert.of(LateJoins.madeIn(write)).exists(_.isRight)
       val hinted = Some(withHint(write)).filter(_ => !Setting.MODE.text(conf).equalsIgnoreCase("never"))
       (hinted.toSeq :+ write).find(isOurs)
         .getOrElse(if (isSafe || FolderTarget.choiceOnRerun == RerunPolicy.Choice.KEEP) write else throw notOurs(write))
     case _ => plan
   }
-
-  /** It writes nothing if its target is there. */
-  private def isConditional(write: InsertIntoHadoopFsRelationCommand) = write.mode == SaveMode.Ignore || write.ifPartitionNotExists
 
   private def hasRunId = Setting.RUN_ID.text(conf).nonEmpty
 
@@ -57,7 +46,7 @@ object KeepRerunOurs extends Rule[LogicalPlan] {
 
   private def notOurs(write: InsertIntoHadoopFsRelationCommand) = new EvenJoinException(
     ErrorCode.AMBIGUOUS_RERUN,
-    s"A write like this one was interrupted or has the same run id, and may have left rows in ${write.outputPath}. " +
+    s"A write like this one was interrupted, and may have left rows in ${write.outputPath}. " +
       "This run would be Spark's own write, which cannot complete it. It has written nothing.",
     s"Run it with the settings of that run; or with ${RerunPolicy.SETTING} set to keep, to leave that run's rows as they are and go on.")
 }

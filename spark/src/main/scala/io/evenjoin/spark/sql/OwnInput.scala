@@ -23,7 +23,7 @@ private final class OwnInput(spark: SparkSession, root: Path, real: RealPaths) {
 
   private def mayRead(query: LogicalPlan): Boolean =
     ScannedFiles.withoutStages(query).collectWithSubqueries { case leaf: LeafNode => leaf }.exists {
-      case MicroBatch(batch) => mayRead(batch.query)
+      case MicroBatch(ofStream) => mayRead(ofStream)
       // A checkpoint has forgotten where its rows came from.
       case _: LogicalRDD | _: ExternalRDD[_] => true
       case cached: InMemoryRelation => mayRead(CachedPlans.of(cached))

@@ -3,9 +3,8 @@ package io.evenjoin.spark.sql
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.catalog.CatalogPartitions
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
-import io.evenjoin.spark.settings.Setting
-import io.evenjoin.spark.statement.{RunStatement, RunningStatement}
-import io.evenjoin.storage.commit.{CommitterOutput, FolderOutput, RerunPolicy, RunRecord}
+import io.evenjoin.spark.statement.RunningStatement
+import io.evenjoin.storage.commit.{FolderOutput}
 import java.util.UUID
 import java.util.concurrent.atomic.AtomicBoolean
 import org.apache.hadoop.fs.Path
@@ -68,9 +67,7 @@ final case class ReplaceTable(table: CatalogTable, write: InsertIntoHadoopFsRela
   private def inSameFolder(spark: SparkSession, old: ReplacedTable): Unit = {
     val isNew = old.definition.orElse(old.leftAside).isEmpty
     if (old.leftAside.isEmpty && !old.definition.forall(ReplacedTable.ownsItsFiles)) spark.sessionState.catalog.validateTableLocation(table)
-    // On an object store, the work of the run's earlier try lies inside the folder.
-    val isFree = isNew && CommitterOutput.isUnfinished(spark.sessionState.newHadoopConf(), write.outputPath)
-    try writeRows(spark)(if (!isNew) old.setAside() else if (!isFree) spark.sessionState.catalog.validateTableLocation(table))
+    try writeRows(spark)(if (!isNew) old.setAside() else spark.sessionState.catalog.validateTableLocation(table))
     catch {
       case failure: EvenJoinException if failure.code != ErrorCode.COMMIT_UNKNOWN =>
         old.putBack().failed.foreach(failure.addSuppressed)
@@ -91,7 +88,7 @@ final case class ReplaceTable(table: CatalogTable, write: InsertIntoHadoopFsRela
     }
     spark.sessionState.catalog.validateTableLocation(table)
     val hasWritten = new AtomicBoolean
-    if (!wasWrittenByEarlierTry(spark)) writeRows(spark) {
+    writeRows(spark) {
       requireUnchanged()
       hasWritten.set(true)
     }
@@ -105,13 +102,6 @@ final case class ReplaceTable(table: CatalogTable, write: InsertIntoHadoopFsRela
     requireUnchanged()
     spark.sessionState.catalog.dropTable(table.identifier, ignoreIfNotExists = true, purge = false)
     create(spark)
-  }
-
-  /** The write would run again if its folder is gone. */
-  private def wasWrittenByEarlierTry(spark: SparkSession): Boolean = CommittedInsert.hasRunId && FolderTarget.choiceOnRerun != RerunPolicy.Choice.KEEP && {
-    val runId = Setting.RUN_ID.text(spark.sessionState.conf)
-    val record = new RunRecord(spark.sessionState.newHadoopConfWithOptions(write.options), write.outputPath, runId)
-    record.isAheadOf(RunStatement.attemptOf(spark, runId, write.outputPath, record))
   }
 
   private def writeRows(spark: SparkSession)(beforeCommit: => Unit): Unit = {

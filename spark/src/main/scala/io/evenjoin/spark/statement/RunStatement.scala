@@ -1,109 +1,67 @@
 package io.evenjoin.spark.statement
 
-import java.util.{UUID, WeakHashMap}
-
-import scala.collection.mutable
-import scala.jdk.CollectionConverters._
-
+import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
+import io.evenjoin.spark.settings.Setting
+import io.evenjoin.spark.shim.SessionScope
+import io.evenjoin.storage.commit.WriteKind
+import io.evenjoin.storage.commit.WriteKind.Mode
+import java.util.WeakHashMap
 import org.apache.commons.codec.digest.DigestUtils
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.{SaveMode, SparkSession}
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
-
-import io.evenjoin.spark.shim.SessionScope
-import io.evenjoin.storage.commit.{RunAttempt, RunRecord, Statement, StatementKey}
+import scala.collection.mutable
 
 /**
- * Describes a write under a run id for its [[io.evenjoin.storage.commit.RunWrite]].
+ * Describes a statement for its [[io.evenjoin.storage.commit.RunWrite]], and keeps its session from making a second write to
+ * the same target under the same id. In another session, that write would pass for the first one's retry.
  *
- * @param query the written rows, optimized
- * @param format its class and options, unless those do not change what a reader gets
+ * @param folder without symbolic links
+ * @param partition the folder that its PARTITION clause names, or ""
  */
-private[spark] final class RunStatement(
-    spark: SparkSession, runId: String, write: InsertIntoHadoopFsRelationCommand, query: LogicalPlan,
-    format: Seq[(String, Seq[(String, String)])], overwritesDynamically: Boolean) {
+private[spark] final class RunStatement(spark: SparkSession, write: InsertIntoHadoopFsRelationCommand, folder: Path, partition: String) {
   import RunStatement._
 
+  /** As the user has set it. */
+  val givenId: String = Setting.RUN_ID.text(spark.sessionState.conf)
+
+  /** Each micro-batch of a stream is a write of its own, and has the same name when a restart repeats it. */
+  val id: String = givenId + MicroBatch.runningBatch(spark).fold("")(batch => s" $batch")
+
   private val written = RunningStatement.asAnalysed(spark, write).map(_.query)
-  private val names = write.outputColumnNames
-  private val layout = Seq(write.partitionColumns.map(_.name), write.staticPartitions.toSeq.sorted)
+  private val place = folder.toString.stripSuffix("/") + s"/$partition".stripSuffix("/") + "/"
 
-  /** As version 0.3 has digested it in its ids. */
-  private val storedChange = Seq[Any](write.mode, names) ++ layout
-
-  /** The first try of a statement may create the folder that its retry overwrites. */
-  private val change = Seq[Any](write.mode == SaveMode.Append, overwritesDynamically) ++ layout
-
-  private val digest = SessionScope.run(spark)(StatementDigest.of(spark, query, written, runId +: storedChange, ignored = _ => false))
-
-  private val identity = written.toRight("its plan").flatMap { plan =>
-    // Such files may be read by position.
-    val details = format.map { case (kind, options) => (kind, options.filterNot(_._1.equalsIgnoreCase("partitionOverwriteMode")), names) }
-    SessionScope.run(spark)(StatementIdentity.of(plan, names, change ++ details))
+  val kind: WriteKind = {
+    val ignores = (write +: RunningStatement.outermost(spark).toSeq).exists(_.productIterator.contains(SaveMode.Ignore))
+    val mode = if (ignores || write.ifPartitionNotExists) Mode.IF_MISSING else if (write.mode == SaveMode.Append) Mode.APPEND else Mode.REPLACE
+    new WriteKind(partition, mode, DigestUtils.sha256Hex(written.toSeq.flatMap(TableNames.in).flatten.distinct.sorted.mkString("\n")))
   }
 
-  /**
-   * A statement without an identity has another each time that it runs. There is no dash in an id, since it becomes one part of a
-   * record's name on an object store.
-   */
-  val key: StatementKey = SessionScope.run(spark) {
-    val unique = DigestUtils.sha256Hex(s"$ThisDriver ${RunningStatement.id(spark).getOrElse(UUID.randomUUID)} $layout")
-    val shape = Prefix + digest.shape.take(HexDigits)
-    val id = shape + written.flatMap(StatementIdentity.withAllColumns(_, storedChange ++ format).toOption).getOrElse(unique).take(HexDigits)
-    val outline = written.flatMap(StatementIdentity.outlineOf(_, names, change)).getOrElse(shape)
-    new StatementKey(id, identity.getOrElse(unique), shape, outline, if (digest.reads == Statement.Reads.UNVERSIONED) unique else digest.inputs)
+  def shapeIn03: String = SessionScope.run(spark) {
+    val change = Seq[Any](givenId, write.mode, write.outputColumnNames, write.partitionColumns.map(_.name), write.staticPartitions.toSeq.sorted)
+    StatementDigest.shapeIn03(written.getOrElse(write.query), change)
   }
 
-  /** Equal for two runs of the statement only if they would give the same rows. */
-  val rows: String = if (digest.reads.compareTo(Statement.Reads.TIME) > 0 || !query.deterministic) UUID.randomUUID.toString else digest.text
+  /** Call it before the write does anything. It counts while its statement runs, and for good once it has succeeded. */
+  def claim(): Unit = Claims.synchronized {
+    val execution = RunningStatement.id(spark)
+    val claims = Claims.computeIfAbsent(spark, _ => mutable.Map.empty).getOrElseUpdate(id, mutable.Map.empty)
+    for ((other, holder) <- claims if holder.isEmpty || (holder != execution && holder.exists(RunningStatement.isRunning))) {
+      if (other.startsWith(place) || place.startsWith(other)) {
+        throw new EvenJoinException(
+          ErrorCode.UNSUPPORTED_WRITE,
+          s"This session has already written to $other under the run id '$givenId', which names one write to one target. This statement has written nothing.",
+          s"Give each write to a target its own id, such as '$givenId-1' and '$givenId-2', or name a different partition in each.")
+      }
+    }
+    execution.foreach(running => claims(place) = Some(running))
+  }
 
-  def unknownPart: Option[String] = identity.left.toOption
+  def succeeded(): Unit = Claims.synchronized(Option(Claims.get(spark)).flatMap(_.get(id)).foreach(_(place) = None))
 }
 
 private[spark] object RunStatement {
-  private val Prefix = "run"
-  private val HexDigits = 32
-  private val ThisDriver = UUID.randomUUID
 
-  private final case class Attempt(runId: String, target: Path, state: RunAttempt)
-
-  private final class OfSession {
-    val first: RunAttempt = new RunAttempt
-    val attempts: mutable.Map[String, Attempt] = mutable.Map.empty
-    val lineage: RunLineage = new RunLineage
-  }
-
-  private val Sessions = new WeakHashMap[SparkSession, OfSession]
-
-  /** Whether the record of an interrupted commit has this from a statement under a run id. */
-  def isId(text: String): Boolean = text.startsWith(Prefix)
-
-  /** Each session is one try. An application would not do, since a server runs a job and its retry in the same one. */
-  def attemptOf(spark: SparkSession, runId: String, target: Path, record: RunRecord): RunAttempt = synchronized {
-    val session = Sessions.computeIfAbsent(ownerOf(spark), _ => new OfSession)
-    session.attempts.getOrElseUpdate(record.toString, Attempt(runId, target, session.first.onAnotherTarget)).state
-  }
-
-  /** The folders that the session has written under this id, and of which the test holds. */
-  def targets(spark: SparkSession, runId: String)(test: RunAttempt => Boolean): Seq[Path] = synchronized {
-    Option(Sessions.get(ownerOf(spark))).toList.flatMap(_.attempts.values).filter(known => known.runId == runId && test(known.state)).map(_.target)
-  }
-
-  /** The ids under which the session has changed this folder, or one above it. */
-  def idsOf(spark: SparkSession, folder: Path): Seq[(String, Path)] = synchronized {
-    Option(Sessions.get(ownerOf(spark))).toList.flatMap(_.attempts.values)
-      .filter(known => s"${folder.toUri.getPath}/".startsWith(s"${known.target.toUri.getPath}/")).map(known => known.runId -> known.target)
-  }
-
-  /** None until the session has used a run id. */
-  def lineageOf(spark: SparkSession): Option[RunLineage] = synchronized(Option(Sessions.get(ownerOf(spark))).map(_.lineage))
-
-  /** A stream runs in a copy of the session that has started it, and belongs to that one's try. */
-  private def ownerOf(spark: SparkSession): SparkSession =
-    MicroBatch.runningStream(spark)
-      .flatMap(id => Sessions.keySet.asScala.find(other => (other.sparkContext eq spark.sparkContext) && other.streams.get(id) != null))
-      .getOrElse(spark)
-
-  def note(spark: SparkSession, step: RunLineage.Step): Unit = lineageOf(spark).foreach(_.add(step))
+  /** For each session, id and target: the execution that is writing it, or None once one has succeeded. */
+  private val Claims = new WeakHashMap[SparkSession, mutable.Map[String, mutable.Map[String, Option[Long]]]]
 }

@@ -1,14 +1,12 @@
 package io.evenjoin.spark.statement
 
 import io.evenjoin.spark.plan.ComputedOnce
-import io.evenjoin.spark.rows.{JavaSerialized, NullOnError}
+import io.evenjoin.spark.rows.NullOnError
 import io.evenjoin.spark.scan.{PinnedScans, ScannedFiles}
-import io.evenjoin.spark.shim.PythonFunctions
-import io.evenjoin.storage.commit.Statement.{Digest, Reads}
 import io.evenjoin.storage.commit.WorkId
 import java.nio.charset.StandardCharsets.UTF_8
 import java.security.MessageDigest
-import java.util.{HexFormat, UUID}
+import java.util.HexFormat
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions._
@@ -34,21 +32,14 @@ import scala.util.control.NonFatal
  * {{{
  *   in the plan                           in the digest
  *   plain data                            itself
- *   a user's function                     its code, and the values that it holds
  *   a random value                        its seed, if the user chose one
- *   the time, to the second               how the query computes it
- *   the current day or hour               itself: on another day it is another statement
- *   another source, or an unknown object  only that it is there
+ *   a user's function, another source     only that it is there. No run then has the digest of another.
  * }}}
  *
  * Its ''form'' is a coarser digest, of the query before the optimizer: its operators and the user's constants, but no
- * files, no time and no function's code. Runs with the same form are runs of one statement, which may give other rows.
- * Its ''shape'' leaves out the constants too, since a program may put the id or the time of each run into its query.
- *
- * @param standIns gives what is digested in the place of some parts
+ * files, no time and no function's code.
  */
-private[spark] final class StatementDigest(
-    clock: Option[ClockUse], takesRows: Boolean = true, standIns: PartialFunction[Any, Any] = PartialFunction.empty) {
+private[spark] final class StatementDigest(takesRows: Boolean = true) {
   import StatementDigest._
 
   private val digest = MessageDigest.getInstance("SHA-256")
@@ -85,7 +76,7 @@ private[spark] final class StatementDigest(
     case among: In =>
       text(among.nodeName)
       (among.value +: among.list.sortBy(_.sql)).foreach(addForm)
-    case variable: LeafExpression if variable.foldable && !ClockUse.isClock(variable) && !variable.containsPattern(CURRENT_LIKE) =>
+    case variable: LeafExpression if variable.foldable && !isClock(variable) && !variable.containsPattern(CURRENT_LIKE) =>
       text(Try(variable.eval()).getOrElse(""))
     case _ =>
       text(expression.nodeName)
@@ -108,9 +99,9 @@ private[spark] final class StatementDigest(
       expression.children.foreach(addShape)
   }
 
-  private def add(part: Any): Unit = if (standIns.isDefinedAt(part)) add(standIns(part)) else {
+  private def add(part: Any): Unit = {
     part match {
-      case _: UserDefinedExpression | _: ScriptTransformation | _: CallMethodViaReflection => note(Reads.FUNCTIONS, part)
+      case _: UserDefinedExpression | _: ScriptTransformation | _: CallMethodViaReflection => note(Reads.UNVERSIONED, part)
       case expression: Expression if !expression.deterministic =>
         note(Reads.CHANCE, expression.find(inner => !inner.deterministic && inner.children.forall(_.deterministic)).get)
       case _ =>
@@ -122,7 +113,6 @@ private[spark] final class StatementDigest(
       case id: ExprId => text(ids.getOrElseUpdate(id, ids.size))
       // Since Spark 4.0, BETWEEN and others have such ids until the optimizer rewrites them.
       case id: Product if id.productPrefix == "CommonExpressionId" && isKnown(id.getClass) => text(ids.getOrElseUpdate(id, ids.size))
-      case constant: Literal if clock.exists(_.mayBeNow(constant)) => all("now", constant.dataType)
       case constant: Literal if !constant.dataType.isInstanceOf[ObjectType] =>
         // A time is printed in the session's zone, in which different times may look the same.
         all(constant.dataType, SQLConf.withExistingConf(InUtc)(constant.sql))
@@ -130,10 +120,7 @@ private[spark] final class StatementDigest(
       case variable: NamedLambdaVariable => all(variable.exprId, variable.dataType)
       case alias: Alias => all(alias.exprId, alias.child)
       case random: ExpressionWithRandomSeed if isDrawn(random.seedExpression) => add(random.withNewSeed(0))
-      case udf: ScalaUDF =>
-        val code = Try(HexFormat.of.formatHex(new JavaSerialized(udf.function).bytes)).getOrElse(udf.function)
-        all(code, udf.dataType, udf.children)
-      case udf: PythonUDF => all(PythonFunctions.pickled(udf), udf.evalType, udf.dataType, udf.children)
+      case function: Expression with UserDefinedExpression => add(function.children)
       case guarded: NullOnError => all(guarded.nodeName, guarded.child, guarded.errors.nonEmpty)
       case _: JoinHint | _: ComputedOnce.Result =>
       case leaf: LeafNode => addSource(leaf)
@@ -162,9 +149,9 @@ private[spark] final class StatementDigest(
     }
   }
 
-  private def note(found: Reads, part: Any): Unit = if (found.compareTo(reads) > 0) {
+  private def note(found: Reads.Value, part: Any): Unit = if (found > reads) {
     reads = found
-    cause = Some(part).collect { case unknown: Unknown => unknown.description }.getOrElse(part.getClass.getName.split('.').last)
+    cause = part.getClass.getName.split('.').last
   }
 
   private def all(parts: Any*): Unit = add(parts)
@@ -175,68 +162,64 @@ private[spark] final class StatementDigest(
 private[spark] object StatementDigest {
   private val InUtc = new SQLConf().copy(SQLConf.SESSION_LOCAL_TIMEZONE -> "UTC")
 
-  def of(spark: SparkSession, query: LogicalPlan, written: Option[LogicalPlan], effect: Seq[Any], ignored: Path => Boolean): Digest =
-    of(spark, query, written, effect, ignored, isInDoubt = false)
+  /** What a query's rows come from. Each value allows those before it. */
+  private object Reads extends Enumeration {
+    val FILES, CHANCE, UNVERSIONED = Value
+  }
 
   /**
-   * @param written the query before the optimizer. Without it, the time counts as any other constant.
+   * Equal only for runs of one plan over the same versions of the same files. The optimizer has folded the current time into
+   * the plan's constants. None if the rows may also depend on something else.
+   *
+   * @param written the query before the optimizer
    * @param effect what the statement does with the query's rows
    * @param ignored the files that the statement itself replaces
-   * @param isInDoubt whether no run may complete another unasked. Local rows, which are slow to digest, are then left out.
+   * @param allowsChance whether random values may differ, since any run's rows could have been another's
    */
-  def of(
+  def ofRows(
       spark: SparkSession,
       query: LogicalPlan,
       written: Option[LogicalPlan],
       effect: Seq[Any],
       ignored: Path => Boolean,
-      isInDoubt: Boolean): Digest = {
+      allowsChance: Boolean): Option[String] = {
     val whole = ScannedFiles.withoutStages(query)
-    val scans = ScannedFiles.of(spark, whole).asScala
-    def filesWithout(leftOut: Path => Boolean) = new StatementDigest(None).of(scans.map(_.describe(leftOut)).toSeq)
-
+    val files = ScannedFiles.of(spark, whole).asScala.map(_.describe(ignored)).toSeq
     unlessItFails {
-      val sources = written.map(new ColumnSources(_))
-      val coarse = new StatementDigest(None, !isInDoubt)
+      val coarse = new StatementDigest
       coarse.addForm(written.getOrElse(whole))
       val form = coarse.of(effect, whole.output.map(_.dataType.catalogString))
-      val coarsest = new StatementDigest(None)
-      coarsest.addShape(written.getOrElse(whole))
-      val shape = coarsest.of(effect)
-      val exact = new StatementDigest(sources.flatMap(_.clock), !isInDoubt)
-      if (isInDoubt) exact.note(Reads.UNVERSIONED, query)
-      sources.foreach(known => exact.note(known.reads, query))
-      val text = exact.of(whole, whole.schema, form, filesWithout(ignored))
-      scala.Right(new Digest(shape, form, filesWithout(_ => false), text, exact.reads))
-    }.getOrElse {
-      def unique = new StatementDigest(None).of(UUID.randomUUID.toString)
-      new Digest(new StatementDigest(None).of(effect), unique, unique, unique, Reads.UNVERSIONED)
-    }
+      val exact = new StatementDigest
+      val text = exact.of(whole, whole.schema, form, new StatementDigest().of(files))
+      Either.cond(exact.reads <= (if (allowsChance) Reads.CHANCE else Reads.FILES), text, exact.cause)
+    }.toOption
   }
+
+  /** The form of a query before the optimizer, with these further parts. */
+  def formOf(written: LogicalPlan, parts: Seq[Any]): Option[String] = unlessItFails {
+    val coarse = new StatementDigest
+    coarse.addForm(written)
+    scala.Right(coarse.of(parts))
+  }.toOption
+
+  /** Version 0.3 found the record of a run id by this digest, which is the form without constants. */
+  def shapeIn03(written: LogicalPlan, change: Seq[Any]): String = unlessItFails {
+    val coarsest = new StatementDigest
+    coarsest.addShape(written)
+    scala.Right(coarsest.of(change))
+  }.getOrElse(new StatementDigest().of(change)).take(32)
 
   /** Left: what may keep a run of the query, with these further parts, from giving the same rows from the same files. */
   def ofRepeatable(spark: SparkSession, query: LogicalPlan, parts: Seq[Any]): Either[String, WorkId] = {
     val files = ScannedFiles.of(spark, query).asScala.map(_.describe(_ => false)).toSeq
     unlessItFails {
-      val coarse = new StatementDigest(None, takesRows = false)
+      val coarse = new StatementDigest(takesRows = false)
       coarse.addForm(query)
-      val exact = new StatementDigest(None, takesRows = false)
+      val exact = new StatementDigest(takesRows = false)
       val rows = exact.of(query, parts, files)
       Either.cond(exact.reads == Reads.FILES, WorkId.of(coarse.of(), rows), exact.cause)
     }
   }
-
-  /**
-   * A digest that leaves nothing out. Left: a part that it does not know.
-   *
-   * @param skipsUnknown whether it passes over such parts instead
-   */
-  private[statement] def ofAll(parts: => Seq[Any], skipsUnknown: Boolean)(standIns: PartialFunction[Any, Any]): Either[String, String] =
-    unlessItFails {
-      val exact = new StatementDigest(None, standIns = standIns)
-      val text = exact.of(parts)
-      Either.cond(skipsUnknown || exact.reads != Reads.UNVERSIONED, text, exact.cause)
-    }
 
   /** A plan that cannot be digested is one that cannot be recognised. That is no reason to fail its statement. */
   private def unlessItFails[T](digest: => Either[String, T]): Either[String, T] =
@@ -246,6 +229,9 @@ private[spark] object StatementDigest {
         LoggerFactory.getLogger(classOf[StatementDigest]).info("Could not digest a plan", failure)
         scala.Left(s"a part that evenjoin cannot describe (${failure.getClass.getSimpleName})")
     }
+
+  private def isClock(part: Expression): Boolean =
+    part.isInstanceOf[CurrentTimestampLike] || part.isInstanceOf[LocalTimestamp] || part.isInstanceOf[CurrentDate]
 
   /** Spark has no SQL for the join that it makes of a subquery under OR. */
   private def nameOf(kind: JoinType): String = if (kind.isInstanceOf[ExistenceJoin]) "EXISTENCE" else kind.sql
@@ -259,5 +245,5 @@ private[spark] object StatementDigest {
     case _ => false
   }
 
-  private[statement] def isKnown(kind: Class[_]): Boolean = Seq("org.apache.spark.", "io.evenjoin.").exists(kind.getName.startsWith)
+  private def isKnown(kind: Class[_]): Boolean = Seq("org.apache.spark.", "io.evenjoin.").exists(kind.getName.startsWith)
 }

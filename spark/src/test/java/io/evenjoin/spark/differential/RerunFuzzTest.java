@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.spark.property.Dice;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.statement.StatementDigest$;
-import io.evenjoin.storage.commit.Statement.Digest;
-import io.evenjoin.storage.commit.Statement.Reads;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -41,29 +39,17 @@ class RerunFuzzTest {
         for (int number = 0; number < 3; number++) {
             sessions.table("t" + number, RandomTable.query(dice, 100 + number));
         }
-        sessions.planned(
-                "CREATE TEMP VIEW timed AS SELECT %s, now() AS ts FROM t0".formatted(RandomTable.columnsBut("ts")));
-        Map<Digest, String> queries = new HashMap<>();
+        Map<Option<String>, String> queries = new HashMap<>();
         for (int number = 0; number < QUERIES_PER_CASE; number++) {
             String query =
                     dice.oneIn(2) ? RandomProjection.query(dice) : Fallible.RAISING.spell(new RandomQuery(dice).any());
             try {
-                Digest digest = digest(sessions.planned(query));
+                Option<String> digest = digest(sessions.planned(query));
 
                 assertThat(digest).as(query).isEqualTo(digest(sessions.planned(query)));
-                assertThat(digest.reads())
-                        .as(query)
-                        .isLessThanOrEqualTo(
-                                query.contains("parse_int")
-                                        ? Reads.FUNCTIONS
-                                        : query.contains("rand(") ? Reads.CHANCE : Reads.FILES);
-                // The clock in one table's place must reach every operator unharmed, and leave the form as it is.
-                String timed = query.replaceAll("\\bt0\\b", "timed");
-                assertThat(digest(sessions.planned(timed)).form())
-                        .as(timed)
-                        .isEqualTo(digest(sessions.planned(timed)).form());
-                String same = queries.putIfAbsent(digest, query);
-                if (same != null) {
+                assertThat(digest.isDefined() || query.contains("parse_int")).as(query).isTrue();
+String same = digest.isDefined() ? queries.putIfAbsent(digest, query) : null;
+if (same != null) {
                     assertThat(sessions.ofStock(query).lines())
                             .as(query)
                             .isEqualTo(sessions.ofStock(same).lines());
@@ -76,12 +62,12 @@ class RerunFuzzTest {
         }
     }
 
-    private static Digest digest(Dataset<Row> query) {
-        return StatementDigest$.MODULE$.of(
+    private static Option<String> digest(Dataset<Row> query) {
+        return StatementDigest$.MODULE$.ofRows(
                 query.sparkSession(),
                 query.queryExecution().optimizedPlan(),
                 Option.apply(query.queryExecution().analyzed()),
                 Expressions.seq(List.of()),
-                file -> false);
+                file -> false, true);
     }
 }

@@ -234,7 +234,8 @@ class CommittedInsertTest {
                     .option("partitionOverwriteMode", "dynamic")
                     .partitionBy("day")
                     .parquet(out);
-            run.sql(JOIN).write().mode("append").partitionBy("day").parquet(out);
+            run.conf().set(Setting.RUN_ID.key(), "monday-2");
+run.sql(JOIN).write().mode("append").partitionBy("day").parquet(out);
         }
         assertThat(spark.read().parquet(out).count()).isEqualTo(4000);
     }
@@ -252,7 +253,7 @@ class CommittedInsertTest {
                 .mode("overwrite")
                 .parquet(out);
         addOne.run();
-        assertThatThrownBy(addOne::run).hasMessageContaining("AMBIGUOUS_RERUN");
+        assertThatThrownBy(addOne::run).hasMessageContaining("UNSUPPORTED_WRITE");
         assertThat(sorted(spark.read().parquet(out))).containsExactly("[1]");
     }
 

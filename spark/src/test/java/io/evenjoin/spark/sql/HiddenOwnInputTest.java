@@ -280,7 +280,6 @@ class HiddenOwnInputTest {
 
     /** It reads the folder where evenjoin does not see it, and its value changes the plan. */
     @Test
-    @KnownBug("K6")
     void soDoesOneWhosePlanThatConstantChanges() throws IOException {
         interrupt(rowsWithTheGreatestValue());
         spark.conf().set(Setting.READ_INCOMPLETE.key(), true);
@@ -310,7 +309,7 @@ class HiddenOwnInputTest {
         interrupt(input);
 
         assertThatThrownBy(() -> addOne(input)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "complete");
+spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "complete");
         addOne(input);
 
         assertThat(counts()).isEqualTo("[[1,40]]");

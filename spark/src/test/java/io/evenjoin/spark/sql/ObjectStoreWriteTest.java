@@ -112,33 +112,6 @@ class ObjectStoreWriteTest {
         assertThat(spark.read().parquet(out).count()).isZero();
     }
 
-    @ParameterizedTest
-    @CsvSource({"_temporary-0123456789abcdef/part-0, true", "foreign.parquet, false"})
-    void aRetryCreatesItsTableInAFolderThatHasOnlyUnfinishedWork(String file, boolean isFree) throws Exception {
-        String database = "free_" + isFree;
-        spark.sql("CREATE DATABASE " + database);
-        // The catalog has copied Hadoop's settings before they named the store.
-        FieldUtils.writeField(
-                spark.sharedState().externalCatalog().getDatabase(database),
-                "locationUri",
-                URI.create("s3a://lake/" + database),
-                true);
-        var left = new org.apache.hadoop.fs.Path("s3a://lake/" + database + "/t/" + file);
-        left.getFileSystem(spark.sessionState().newHadoopConf()).create(left).close();
-        spark.conf().set(Setting.RUN_ID.key(), "monday");
-        Runnable retry = () -> spark.sql("SELECT a FROM l JOIN r ON a = b")
-                .write()
-                .mode("overwrite")
-                .saveAsTable(database + ".t");
-
-        if (isFree) {
-            retry.run();
-            assertThat(spark.table(database + ".t").count()).isEqualTo(2000);
-        } else {
-            assertThatThrownBy(retry::run).hasStackTraceContaining("LOCATION_ALREADY_EXISTS");
-        }
-    }
-
     @Test
     @KnownBug("late-drop-of-a-partition")
     void anAppendOutlivesTheLateDropOfItsPartitionByAnOverwriteThatThenDies() throws IllegalAccessException {
@@ -236,6 +209,18 @@ class ObjectStoreWriteTest {
 
         assertThat(files.listMultipartUploads(state)).hasSize(1);
         assertThat(files.exists(out.suffix(magic))).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"append", "overwrite"})
+    void aRunIdIsRefused(String mode) throws IOException {
+        org.apache.hadoop.fs.Path out = new org.apache.hadoop.fs.Path("s3a://lake/named");
+        spark.conf().set(Setting.RUN_ID.key(), "monday");
+
+        assertThatThrownBy(() -> spark.sql("SELECT a" + FROM).write().mode(mode).parquet(out.toString()))
+                .hasMessageContainingAll("[UNSUPPORTED_WRITE]", "local disk or HDFS");
+
+        assertThat(out.getFileSystem(spark.sessionState().newHadoopConf()).exists(out)).isFalse();
     }
 
     /** The files and the record are those of an overwrite that has died before it deleted the old files. */

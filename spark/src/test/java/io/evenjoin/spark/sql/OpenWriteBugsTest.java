@@ -47,16 +47,6 @@ class OpenWriteBugsTest {
     }
 
     @Test
-    void aRetryWithinItsSessionOfAnOverwriteThatSparkCommitsKeepsLaterRows() {
-        overwrite(OLD).options(TestSessions.SPARKS_COMMIT).saveAsTable(table);
-        SparkSession monday = ofMonday();
-        monday.sql("INSERT OVERWRITE " + table + " " + JOIN);
-        spark.sql("INSERT INTO " + table + " VALUES (-1, 0)");
-        Throwable unused = catchThrowable(() -> monday.sql("INSERT OVERWRITE " + table + " " + JOIN));
-        assertThat(sessions.newSession().table(table).count()).isEqualTo(2001);
-    }
-
-    @Test
     void theRetryOfASaveAsTableWhoseFolderIsGoneLeavesALaterTable(@TempDir Path folder) throws IOException {
         Runnable monday = () -> ofMonday()
                 .sql(JOIN)

@@ -70,21 +70,7 @@ class RunIdTest {
         assertThat(files()).isEqualTo(committed);
         assertThat(count()).isEqualTo(rows);
         assertThatThrownBy(() -> write("monday", other -> first.sql(JOIN), how))
-                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "this session");
-        assertThat(files()).isEqualTo(committed);
-    }
-
-    @Test
-    void aPartitionOverwriteWithOtherConstantsWritesNothingEvenToOtherPartitions() throws IOException {
-        SparkSession first = session("monday");
-        write("", other -> first.sql(JOIN + " WHERE day = 0"), "dynamic");
-        List<Path> committed = files();
-
-        for (SparkSession spark : List.of(first, session("monday"))) {
-            assertThatThrownBy(() -> write("", other -> spark.sql(JOIN + " WHERE day = 1"), "dynamic"))
-                    .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "only in details");
-        }
-
+                .hasMessageContainingAll("[UNSUPPORTED_WRITE]", "This session");
         assertThat(files()).isEqualTo(committed);
     }
 
@@ -92,7 +78,7 @@ class RunIdTest {
     void aSessionDoesNotApplyAnOverwriteTwiceWhoseRowsItHasReadElsewhere() {
         write("sunday", "SELECT 5L AS a, 1L AS b, 1 AS day", "overwrite");
         SparkSession spark = session("monday");
-        Function<SparkSession, Dataset<Row>> raised = reader -> {
+Function<SparkSession, Dataset<Row>> raised = reader -> {
             Dataset<Row> old = reader.read().parquet(out.toString());
             return spark.createDataFrame(old.collectAsList(), old.schema())
                     .join(spark.table("r"), "b")
@@ -100,7 +86,7 @@ class RunIdTest {
         };
         write("", raised, "overwrite");
 
-        assertThatThrownBy(() -> write("", raised, "overwrite")).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThatThrownBy(() -> write("", raised, "overwrite")).hasMessageContaining("[UNSUPPORTED_WRITE]");
 
         assertThat(session("").read().parquet(out.toString()).first().getLong(0))
                 .isEqualTo(6);
@@ -137,56 +123,15 @@ class RunIdTest {
     void neitherOtherConstantsNorSparksWriterAddRowsUnderAUsedId() {
         write("monday", JOIN + " WHERE a > -1", "append");
 
-        assertThatThrownBy(() -> write("monday", JOIN + " WHERE a > -2", "append"))
-                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+        write("monday", JOIN + " WHERE a > -2", "append");
         mode = "never";
         write("monday", JOIN + " WHERE a > -1", "append");
 
         assertThat(count()).isEqualTo(rows);
     }
 
-    @ParameterizedTest
-    @CsvSource(delimiter = ';', textBlock = """
-            SELECT s.%s AS v, day FROM (SELECT struct(a AS x, -a AS y) s, * FROM source) JOIN r USING (k); x; y
-            SELECT a, day FROM source JOIN r USING (k) ORDER BY a %s LIMIT 5; ASC; DESC
-            SELECT count(%s a) AS v, day FROM source JOIN r USING (k) GROUP BY day; ALL; DISTINCT
-            """)
-    void aStatementThatDiffersInADetailIsNotTakenForARetry(String query, String one, String other) throws IOException {
-        write("monday", query.formatted(one), "append");
-
-        assertThatThrownBy(() -> write("monday", query.formatted(other), "append"))
-                .hasMessageContaining("[AMBIGUOUS_RERUN]");
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "code, true",
-        "value, true",
-        "option, true",
-        "sample, true",
-        "with, true",
-        "rdd, false",
-        "broadcast, false",
-        "map, false"
-    })
-    void onlyAStatementThatIsProvablyTheSameIsSkipped(String difference, boolean isProvable) throws IOException {
-        write("monday", spark -> variant(spark, difference, 1), "append");
-        long first = count();
-
-        assertThatThrownBy(() -> write("monday", spark -> variant(spark, difference, 2), "append"))
-                .hasMessageContaining("[AMBIGUOUS_RERUN]");
-        Runnable retry = () -> write("monday", spark -> variant(spark, difference, 1), "append");
-        if (isProvable) {
-            retry.run();
-        } else {
-            assertThatThrownBy(retry::run).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "cannot compare");
-        }
-
-        assertThat(count()).isPositive().isEqualTo(first);
-    }
-
     @Test
-    void eachInsertOfAStatementIsKnownByItsOwnQuery() {
+    void eachInsertOfAStatementIsAWriteOfItsOwn() {
         SparkSession spark = session("monday");
         String one = TestSessions.tableFor(spark, "SELECT 1L AS v");
         String other = TestSessions.tableFor(spark, "SELECT 1L AS v");
@@ -194,8 +139,7 @@ class RunIdTest {
                 "WITH j AS (SELECT a, b FROM l JOIN r USING (k)) FROM j INSERT INTO %s SELECT a INSERT INTO %s SELECT b + %d";
         spark.sql(statement.formatted(one, other, 1));
 
-        assertThatThrownBy(() -> spark.sql(statement.formatted(one, other, 2)))
-                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+        session("monday").sql(statement.formatted(one, other, 2));
 
         assertThat(List.of(spark.table(one).count(), spark.table(other).count()))
                 .containsOnly(rows);
@@ -204,33 +148,18 @@ class RunIdTest {
     @ParameterizedTest
     @ValueSource(strings = {"parquet", "json"})
     void anAppendWithoutAJoinTakesEffectOnce(String format) {
-        SparkSession spark = session("monday");
-        String table = "plain_" + format;
+        SparkSession spark = session("sunday");
+String table = "plain_" + format;
         spark.sql("CREATE TABLE " + table + " USING " + format + " PARTITIONED BY (day) AS SELECT a, 7L AS day FROM l");
         for (String id : List.of("monday", "monday", "tuesday")) {
-            spark.conf().set(Setting.RUN_ID.key(), id);
-            spark.sql("WITH s AS (SELECT a, day FROM l) INSERT INTO " + table + " SELECT * FROM s");
-            spark.sql("INSERT INTO " + table + " PARTITION (day = 9) VALUES (1)");
+            session(id).sql("WITH s AS (SELECT a, day FROM l) INSERT INTO " + table + " SELECT * FROM s");
+session(id + "-2").sql("INSERT INTO " + table + " PARTITION (day = 9) VALUES (1)");
         }
 
-        assertThat(spark.table(table).count()).isEqualTo(3 * 2000 + 2);
+        assertThat(session("").table(table).count()).isEqualTo(3 * 2000 + 2);
         assertThatThrownBy(() ->
                         spark.table("l").write().format(format).mode("append").saveAsTable("missing"))
                 .hasMessageContaining("must be created first");
-    }
-
-    @Test
-    void anAppendInAnotherFormatIsNotTakenForARetry() {
-        Dataset<Long> ids = session("monday").range(3);
-        ids.write().mode("append").csv(out.toString());
-        ids.write().mode("append").csv(out.toString());
-
-        assertThatThrownBy(() -> ids.write().mode("append").json(out.toString()))
-                .hasMessageContaining("[AMBIGUOUS_RERUN]");
-        assertThatThrownBy(
-                        () -> ids.write().mode("append").option("header", true).csv(out.toString()))
-                .hasMessageContaining("[AMBIGUOUS_RERUN]");
-        assertThat(session("").read().csv(out.toString()).count()).isEqualTo(3);
     }
 
     @ParameterizedTest
@@ -294,16 +223,6 @@ class RunIdTest {
     }
 
     @Test
-    void anotherOverwriteUnderAUsedIdRuns() throws IOException {
-        write("monday", spark -> variant(spark, "code", 1), "overwrite");
-        List<Path> first = files();
-
-        write("monday", spark -> variant(spark, "code", 2), "overwrite");
-
-        assertThat(files()).isNotEqualTo(first);
-    }
-
-    @Test
     void anOverwriteOfItsOwnCheckpointedRowsIsNotAppliedTwice() throws IOException {
         write("sunday", JOIN, "overwrite");
         Function<SparkSession, Dataset<Row>> raised = spark -> spark.read()
@@ -313,40 +232,24 @@ class RunIdTest {
                 .selectExpr("a + 1 AS a", "b", "at", "day");
         write("monday", raised, "overwrite");
 
-        assertThatThrownBy(() -> write("monday", raised, "overwrite")).hasMessageContaining("[AMBIGUOUS_RERUN]");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"append", "overwrite"})
-    void anOverwriteOfItsOwnRowsDoesNotRemoveAnIdOfItsRun(String earlier) throws IOException {
-        write("sunday", JOIN, "overwrite");
-        Function<SparkSession, Dataset<Row>> own =
-                spark -> spark.read().parquet(out.toString()).join(spark.table("r"), "b");
-        SparkSession spark = session("monday");
-        write("", other -> own.apply(spark).selectExpr("a + 1 AS a", "b", "at", "day"), earlier);
         List<Path> committed = files();
+write("monday", raised, "overwrite");
 
-        assertThatThrownBy(() ->
-                        write("", other -> own.apply(spark).selectExpr("a * 2 AS a", "b", "at", "day"), "overwrite"))
-                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "has written nothing");
-
-        assertThat(files()).isEqualTo(committed);
+assertThat(files()).isEqualTo(committed);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"append", "dynamic"})
-    void anOverwriteOfItsOwnRowsIsNotAppliedAgainAfterALaterWrite(String later) throws IOException {
+    @Test
+void anOverwriteOfItsOwnRowsIsNotAppliedAgainAfterALaterAppend() throws IOException {
         write("sunday", JOIN, "overwrite");
         Function<SparkSession, Dataset<Row>> raised = spark -> spark.read()
                 .parquet(out.toString())
                 .join(spark.table("r"), "b")
                 .selectExpr("a + 1 AS a", "b", "at", "day");
         write("monday", raised, "overwrite");
-        write("tuesday", JOIN, later);
+        write("tuesday", JOIN, "append");
         List<Path> committed = files();
 
-        assertThatThrownBy(() -> write("monday", raised, "overwrite"))
-                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "has changed since");
+        write("monday", raised, "overwrite");
 
         assertThat(files()).isEqualTo(committed);
     }
@@ -381,32 +284,6 @@ class RunIdTest {
 
     private void write(String id, String query, String how) {
         write(id, spark -> spark.sql(query), how);
-    }
-
-    /** One of two joins that differ in nothing else. */
-    private Dataset<Row> variant(SparkSession spark, String difference, long which) {
-        Dataset<Row> source = spark.table("source");
-        Broadcast<Long> shared = new JavaSparkContext(spark.sparkContext()).broadcast(which);
-        UDF1<Long, Long> function = switch (difference) {
-            case "code" -> which == 1 ? value -> value + 1 : value -> value + 2;
-            case "value" -> value -> value + which;
-            case "broadcast" -> value -> value + shared.value();
-            default -> value -> value;
-        };
-        spark.udf().register("f", function, DataTypes.LongType);
-        Dataset<Row> side = switch (difference) {
-            case "option" ->
-                spark.read()
-                        .option("modifiedAfter", "200" + which + "-01-01T00:00:00")
-                        .parquet(folder.resolve("source").toString());
-            case "sample" -> source.sample(0.5, which);
-            case "with" ->
-                spark.sql("WITH s AS (SELECT * FROM source) SELECT * FROM s WHERE a BETWEEN 0 AND 90" + which);
-            case "rdd" -> spark.createDataFrame(source.where("a > " + which).rdd(), source.schema());
-            case "map" -> source.filter((FilterFunction<Row>) row -> row.size() > which);
-            default -> source;
-        };
-        return side.join(spark.table("r"), "k").selectExpr("f(a + b) AS c", "day");
     }
 
     private void write(String id, Function<SparkSession, Dataset<Row>> query, String how) {

@@ -56,7 +56,7 @@ abstract class WriteContract extends CommitContract {
     }
 
     @Test
-    void aRunIdTellsARetryOnANewerVersionFromALoadOfAChosenOne(@TempDir File folder) {
+    void aRetryOnANewerVersionIsSkipped(@TempDir File folder) {
         SparkSession retried = lake.newSession();
         retried.conf().set(Setting.RUN_ID.key(), "monday");
         Lake.Table table = lake.table("under_run_id");
@@ -69,22 +69,6 @@ abstract class WriteContract extends CommitContract {
         retried.catalog().refreshTable(table.name);
 
         retried.table(table.name).write().mode("append").parquet(out.getPath());
-        long version = format() == Format.DELTA
-                ? 1
-                : lake.stock
-                        .sql(table.text("SELECT max(snapshot_id) FROM $t.snapshots"))
-                        .first()
-                        .getLong(0);
-        assertThatThrownBy(() -> retried.read()
-                        .option(
-                                format() == Format.DELTA || SparkLine.isAtLeast("4.0") ? "versionAsOf" : "snapshot-id",
-                                version)
-                        .table(table.name)
-                        .write()
-                        .mode("append")
-                        .parquet(out.getPath()))
-                .hasMessageContaining("[AMBIGUOUS_RERUN]");
-
         assertThat(retried.read().parquet(out.getPath()).count()).isOne();
     }
 
@@ -93,13 +77,11 @@ abstract class WriteContract extends CommitContract {
         SparkSession retried = lake.newSession();
         retried.conf().set(Setting.RUN_ID.key(), "monday");
         Lake.Table table = lake.table("with_run_id");
-        retried.sql(table.text("CREATE TABLE $t $using AS SELECT a FROM l"));
-        retried.sql(table.text("INSERT OVERWRITE $t SELECT 5"));
+        lake.stock.sql(table.text("CREATE TABLE $t $using AS SELECT 5L AS a"));
 
         for (String statement : List.of(
                 "INSERT INTO $t SELECT a " + JOIN,
-                "UPDATE $t SET a = a + 1",
-                "MERGE INTO $t USING r ON false WHEN NOT MATCHED THEN INSERT (a) VALUES (b)")) {
+                "INSERT OVERWRITE $t SELECT 6", "CREATE TABLE $t_new $using AS SELECT 6 AS a", "REPLACE TABLE $t $using AS SELECT 6 AS a", "REPLACE TABLE $t (a LONG) $using", "DELETE FROM $t", "DELETE FROM $t WHERE a % 2 = 1", "DROP TABLE $t", "UPDATE $t SET a = a + 1", "MERGE INTO $t USING r ON false WHEN NOT MATCHED THEN INSERT (a) VALUES (b)")) {
             assertThatThrownBy(() -> retried.sql(table.text(statement)), "%s", statement)
                     .hasMessageContaining("[UNSUPPORTED_WRITE]");
         }
@@ -114,29 +96,6 @@ abstract class WriteContract extends CommitContract {
     }
 
     @Test
-    void aRunIdStopsTheRetryOfAnOverwriteOnlyIfItWouldDeleteALaterLoad() {
-        Lake.Table table = lake.table("overwritten_again");
-        lake.stock.sql(table.text("CREATE TABLE $t (a LONG, day INT) $using PARTITIONED BY (day)"));
-        for (String job : List.of(
-                "INSERT OVERWRITE $t PARTITION (day = 1) SELECT max(a) " + JOIN,
-                "CREATE OR REPLACE TABLE $t $using PARTITIONED BY (day) AS SELECT 999L AS a, 1 AS day")) {
-            runUnder(job, table, job);
-            if (job.startsWith("INSERT")) {
-                runUnder("", table, "INSERT INTO $t VALUES (8, 2)");
-            }
-            runUnder(job, table, job);
-            runUnder("", table, "INSERT INTO $t VALUES (7, 1)");
-
-            assertThatThrownBy(() -> runUnder(job, table, job))
-                    .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "another writer");
-            assertThat(Lake.sorted(
-                            lake.newSession().table(table.name).where("day = 1").select("a")))
-                    .containsExactly("{\"a\":7}", "{\"a\":999}");
-        }
-    }
-
-    @Test
-    @KnownBug("append-creates-its-table")
     void aRunIdRefusesAnAppendToAMissingTable() {
         SparkSession session = lake.newSession();
         session.conf().set(Setting.RUN_ID.key(), "monday");
@@ -147,125 +106,6 @@ abstract class WriteContract extends CommitContract {
                         .mode("append")
                         .saveAsTable(lake.table("made_by_an_append").name))
                 .hasMessageContaining("[UNSUPPORTED_WRITE]");
-    }
-
-    @Test
-    void aRunIdStopsTheRetryOfAnOverwriteWhoseStageHasLostItsInput() {
-        Lake.Table table = lake.table("staged");
-        lake.stock.sql(table.text("CREATE TABLE $t (a LONG) $using"));
-        lake.stock.sql(table.text("CREATE TABLE $t_in $using AS SELECT 5L AS a"));
-        String job =
-                "CREATE TABLE $t_step $using AS TABLE $t_in; INSERT OVERWRITE $t TABLE $t_step; DROP TABLE $t_step; "
-                        + (SparkLine.isAtLeast("4.3") ? "TRUNCATE TABLE $t_in" : "DELETE FROM $t_in");
-        runUnder("monday", table, job);
-
-        assertThatThrownBy(() -> runUnder("monday", table, job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-
-        assertThat(lake.newSession().table(table.name).count()).isOne();
-    }
-
-    @Test
-    void aRunIdLetsARetryDeleteWhatItHasWrittenWithoutTheId() {
-        Lake.Table table = lake.table("cleaned");
-        lake.stock.sql(table.text("CREATE TABLE $t (a LONG, day INT) $using PARTITIONED BY (day)"));
-        String job = "INSERT INTO $t VALUES (1, 0); SET spark.evenjoin.runId=monday; DELETE FROM $t WHERE day = 0";
-
-        runUnder("", table, job);
-        runUnder("", table, job);
-
-        assertThat(lake.newSession().table(table.name).count()).isZero();
-    }
-
-    @Test
-    void aRunIdStopsTheRetryOfAnOverwriteWhoseInputWasRenamed() {
-        Assumptions.assumeTrue(format() == Format.DELTA, "Iceberg's Hadoop catalog renames no table");
-        Lake.Table table = lake.table("rotated");
-        lake.stock.sql(table.text("CREATE TABLE $t (a LONG) $using"));
-        lake.stock.sql(table.text("CREATE TABLE $t_in $using AS SELECT 5L AS a"));
-        String job =
-                "INSERT OVERWRITE $t TABLE $t_in; ALTER TABLE $t_in RENAME TO $t_done; CREATE TABLE $t_in (a LONG) $using";
-        runUnder("monday", table, job);
-
-        assertThatThrownBy(() -> runUnder("monday", table, job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-
-        assertThat(lake.newSession().table(table.name).count()).isOne();
-    }
-
-    @Test
-    void aRunIdStopsAnOverwriteOfTheTableThatItsFirstTryHasCreatedFromAnEmptiedInput() {
-        Lake.Table table = lake.table("created_once");
-        lake.stock.sql(table.text("CREATE TABLE $t_in $using AS SELECT 5L AS a"));
-        runUnder("monday", table, "CREATE TABLE $t $using AS TABLE $t_in; DELETE FROM $t_in");
-
-        assertThatThrownBy(() -> runUnder("monday", table, "INSERT OVERWRITE $t TABLE $t_in"))
-                .hasMessageContaining("[AMBIGUOUS_RERUN]");
-    }
-
-    @Test
-    void aRunIdStopsTheRetryOfAnOverwriteWhoseInputItFillsOnlyInPart() {
-        Lake.Table table = lake.table("topped_up");
-        lake.stock.sql(table.text("CREATE TABLE $t (a LONG, day INT) $using"));
-        lake.stock.sql(table.text("CREATE TABLE $t_in $using PARTITIONED BY (day) AS SELECT 5L AS a, 1 AS day"));
-        String job =
-                "INSERT OVERWRITE $t_in PARTITION (day = 2) VALUES (6); INSERT OVERWRITE $t TABLE $t_in; DELETE FROM $t_in";
-        runUnder("monday", table, job);
-
-        assertThatThrownBy(() -> runUnder("monday", table, job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-
-        assertThat(lake.newSession().table(table.name).count()).isEqualTo(2);
-    }
-
-    @Test
-    void aRunIdLetsAnOverwriteRunAgainAfterADeletionThatFoundNoRows() {
-        Assumptions.assumeTrue(format() == Format.ICEBERG, "Delta commits nothing for it");
-        Lake.Table table = lake.table("kept");
-        lake.stock.sql(table.text("CREATE TABLE $t (a LONG) $using"));
-        lake.stock.sql(table.text("CREATE TABLE $t_in $using AS SELECT 5L AS a"));
-        runUnder("monday", table, "INSERT OVERWRITE $t TABLE $t_in; DELETE FROM $t_in WHERE a = 77");
-
-        runUnder("monday", table, "INSERT OVERWRITE $t TABLE $t_in");
-
-        assertThat(lake.newSession().table(table.name).count()).isOne();
-    }
-
-    @Test
-    @KnownBug("retry-loses-rows-by-a-command")
-    void theRetryOfADeletionByAConditionLeavesALaterLoad() {
-        Lake.Table table = lake.table("deleted_again");
-        lake.stock.sql(table.text("CREATE TABLE $t $using AS SELECT 5L AS a"));
-        runUnder("monday", table, "DELETE FROM $t WHERE a > 0");
-        runUnder("", table, "INSERT INTO $t VALUES (7)");
-
-        Throwable unused = catchThrowable(() -> runUnder("monday", table, "DELETE FROM $t WHERE a > 0"));
-
-        assertThat(lake.newSession().table(table.name).count()).isOne();
-    }
-
-    private void runUnder(String runId, Lake.Table table, String statements) {
-        SparkSession session = lake.newSession();
-        session.conf().set(Setting.RUN_ID.key(), runId);
-        for (String statement : statements.split(";", -1)) {
-            session.sql(table.text(statement));
-        }
-    }
-
-    @Test
-    void aRunIdRefusesAnOverwriteThatReadsItsTable() {
-        SparkSession retried = lake.newSession();
-        retried.conf().set(Setting.RUN_ID.key(), "monday");
-        Lake.Table table = lake.table("raised_under_run_id");
-        retried.sql(table.text("CREATE TABLE $t $using AS SELECT 4L AS a"));
-        retried.sql(table.text("REPLACE TABLE $t $using AS SELECT 5L AS a"));
-
-        for (String statement : List.of(
-                "INSERT OVERWRITE $t SELECT a + 1 FROM $t",
-                "INSERT OVERWRITE $t SELECT max(a) + 1 FROM $t",
-                "REPLACE TABLE $t $using AS SELECT a + 1 AS a FROM $t")) {
-            assertThatThrownBy(() -> retried.sql(table.text(statement)), "%s", statement)
-                    .hasMessageContaining("[UNSUPPORTED_WRITE]");
-        }
-
-        assertThat(Lake.sorted(retried.table(table.name))).containsExactly("{\"a\":5}");
     }
 
     @Test

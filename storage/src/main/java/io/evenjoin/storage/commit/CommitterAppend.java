@@ -2,7 +2,7 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.storage.commit.RerunPolicy.Action;
+import io.evenjoin.storage.commit.RerunPolicy.Choice;
 import io.evenjoin.storage.commit.RerunPolicy.Interrupted;
 import io.evenjoin.storage.commit.Statement.Digest;
 import io.evenjoin.storage.parquet.DataFile;
@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * An append to an object store. It first writes a record of its files, and deletes it last. The files of a record that has
- * stayed are deleted only by a run of the same statement whose plan shows that it gives the same rows, or if the user says
+ * stayed are deleted only by a write with the same {@link Digest}, or if the user says
  * so ({@link RerunPolicy}). An object store has no leases, so the earlier run may only be slow:
  *
  * <pre>
@@ -55,26 +55,25 @@ final class CommitterAppend implements CommitterWrite {
         this.names = written.stream().map(DataFile::name).toList();
         this.earlierRecords = earlierRecords;
         this.digest = output.statement().digest().apply(List.of());
-        String hashes = digest.map(own -> own.form() + "-" + own.shape() + "-" + own.text())
-                .orElse("-");
-        this.record = folder.pathOf(RECORD + hashes + "-" + jobId);
+        this.record = folder.pathOf(RECORD + digest.map(Digest::text).orElse("") + "-" + jobId);
     }
 
-    /** Whether the record may be that of a run of the statement. */
-    static boolean isOf(Digest statement, FileStatus record) {
-        String hashes = record.getPath().getName().substring(RECORD.length());
-        return hashes.startsWith(statement.form() + "-") || hashes.contains("-" + statement.shape() + "-");
+    /** A record's name ends in its digest's text and its job. Versions before 0.5 have further hashes before those. */
+    static String textOf(FileStatus record) {
+        String[] parts = record.getPath().getName().split("-", -1);
+        return parts[parts.length - 2];
     }
 
     @Override
     public void begin(Runnable check) throws IOException {
         check.run();
-        Map<Path, Action> actions = new LinkedHashMap<>();
+        Map<Path, Choice> actions = new LinkedHashMap<>();
         for (FileStatus earlier : earlierRecords) {
-            if (digest.isPresent()
-                    && (isOf(digest.get(), earlier) || cannotTellFrom(output.statement(), digest.get(), earlier))) {
-                if (!endsByItself(earlier, digest.get())) {
-                    actions.put(earlier.getPath(), judge(earlier, digest.get()));
+            boolean isOwn = digest.isPresent() && digest.get().hasText(textOf(earlier));
+            if (isOwn || (digest.isPresent() && output.statement().reruns().mayRepeatAppend(textOf(earlier)))) {
+                // Any other may be a load that is still running, which must not be fenced.
+                if (isOwn || !folder.awaitEnd(earlier)) {
+                    actions.put(earlier.getPath(), judge(earlier, isOwn));
                 }
             } else if (folder.files().exists(earlier.getPath())) {
                 LOG.warn(
@@ -89,11 +88,11 @@ final class CommitterAppend implements CommitterWrite {
         do {
             folder.write(record, lines);
         } while (output.creates() && hasGivenWay(actions.keySet()));
-        for (Map.Entry<Path, Action> run : actions.entrySet()) {
+        for (Map.Entry<Path, Choice> run : actions.entrySet()) {
             Optional<List<String>> files = folder.read(run.getKey());
             if (files.isPresent()) {
                 folder.fence(CommitterFolder.jobOf(run.getKey()));
-                fenced.put(run.getKey(), run.getValue() == Action.REPLACE ? files.get() : List.of());
+                fenced.put(run.getKey(), run.getValue() == Choice.REPLACE ? files.get() : List.of());
             }
         }
         if (output.creates() && folder.fileOfAnotherJobThan(fenced.keySet()).isPresent()) {
@@ -171,26 +170,11 @@ final class CommitterAppend implements CommitterWrite {
         }
     }
 
-    /** A record's name has the form, the shape unless version 0.2 wrote it, the text and the job. */
-    static boolean cannotTellFrom(Statement statement, Digest own, FileStatus earlier) {
-        String[] parts = earlier.getPath().getName().substring(RECORD.length()).split("-", -1);
-        String text = parts.length < 2 ? "" : parts[parts.length - 2];
-        return statement.reruns().cannotTellFrom(own, parts.length == 4 ? parts[1] : null, text, List.of());
-    }
-
-    /**
-     * Waits for a run with other constants. That is most often another load, such as another day's, which must neither be
-     * fenced nor be taken for interrupted. On HDFS an append waits for it too.
-     */
-    private boolean endsByItself(FileStatus earlier, Digest own) throws IOException {
-        return !earlier.getPath().getName().startsWith(RECORD + own.form() + "-") && folder.awaitEnd(earlier);
-    }
-
     /**
      * Decides about an interrupted run, and throws if the user must choose. Its files that have not arrived are still with
-     * the committer, so the run can be neither completed nor compared: its rows are either deleted or kept.
+     * the committer, so the run cannot be completed: its rows are either deleted or kept.
      */
-    private Action judge(FileStatus earlier, Digest own) throws IOException {
+    private Choice judge(FileStatus earlier, boolean isOwn) throws IOException {
         Path path = earlier.getPath();
         String job = CommitterFolder.jobOf(path);
         List<String> listed = folder.read(path).orElse(List.of());
@@ -202,19 +186,17 @@ final class CommitterAppend implements CommitterWrite {
                 .map(Path::getParent)
                 .distinct()
                 .toList();
+        RerunPolicy policy = output.statement().reruns();
+        Instant at = Instant.ofEpochMilli(earlier.getModificationTime());
         for (Path partition : incomplete) {
             if (mayBeRewritten(partition, earlier)) {
-                return overRewrite(partition, path);
+                // A missing file may never have arrived, or a compaction may have kept its rows.
+                String doubt = "all files in " + partition + " were written since, so they may hold its rows";
+                return policy.settle(new Interrupted(at, doubt, path.getName(), false, true), output);
             }
         }
-        if (arrived.isEmpty()) {
-            return Action.REPLACE;
-        }
-        String[] parts = path.getName().split("-", -1);
-        Instant at = Instant.ofEpochMilli(earlier.getModificationTime());
-        Interrupted run = new Interrupted(parts[parts.length - 2], "", "", at, path.getName(), false, true);
-        RerunPolicy policy = output.statement().reruns();
-        return policy.settle(policy.byPlan(own, run), run, output);
+        Interrupted run = new Interrupted(at, Interrupted.UNRECOGNISED, path.getName(), false, true);
+        return arrived.isEmpty() || (isOwn && policy.mayReplace(run)) ? Choice.REPLACE : policy.settle(run, output);
     }
 
     /** Whether it has files, and all are younger than the record. Those of interrupted appends show that it was not. */
@@ -229,23 +211,6 @@ final class CommitterAppend implements CommitterWrite {
                                         .noneMatch(other -> CommitterFolder.isFileOf(
                                                 CommitterFolder.jobOf(other.getPath()),
                                                 file.getPath().getName())));
-    }
-
-    /** A missing file may never have arrived, or a compaction may have kept its rows, which no rerun could then delete. */
-    private Action overRewrite(Path partition, Path list) {
-        return switch (output.statement().reruns().choice()) {
-            case REPLACE -> Action.REPLACE;
-            case KEEP -> Action.KEEP;
-            case FAIL, COMPLETE ->
-                throw new EvenJoinException(
-                        ErrorCode.AMBIGUOUS_RERUN,
-                        "An append like this one was interrupted, and all files in " + partition
-                                + " were written since, so they " + "may hold its rows. " + list
-                                + " lists its files. This run has written nothing.",
-                        "If this is its rerun and nothing has compacted that folder, run it once with "
-                                + RerunPolicy.SETTING
-                                + " set to replace. After a compaction, append only the missing rows. For those, or a new load, set that to keep.");
-        };
     }
 
     private static IOException replaced() {

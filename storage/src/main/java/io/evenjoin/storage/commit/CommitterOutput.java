@@ -114,9 +114,8 @@ public record CommitterOutput(
             Optional<Statement.Digest> own =
                     records.isEmpty() ? Optional.empty() : statement.digest().apply(List.of());
             for (FileStatus record : own.isPresent() ? records : List.<FileStatus>of()) {
-                if (CommitterAppend.isOf(own.get(), record)
-                        || (CommitterAppend.cannotTellFrom(statement, own.get(), record)
-                                && !folder().awaitEnd(record))) {
+                String text = CommitterAppend.textOf(record);
+                if (own.get().hasText(text) || (statement.reruns().mayRepeatAppend(text) && !folder().awaitEnd(record))) {
                     return true;
                 }
             }

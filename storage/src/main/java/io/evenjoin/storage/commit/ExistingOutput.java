@@ -61,8 +61,8 @@ record ExistingOutput(Set<Store.Entry> entries) {
         return JobFolder.belongsToAnInPlaceCommit(name)
                 || name.equals(Manifest.HIDDEN_NAME)
                 || name.equals(PendingCatalog.FOLDER)
-                || RunRecord.isFolderOfRuns(name)
-                || name.startsWith(RunReceipts.PREFIX)
+                || RunRecord.isFolderOfRuns(name) || VoidJob.hasName(name)
+                || name.startsWith(OldRuns.RECEIPT)
                 || (!entry.folder() && MARKER.matcher(name).matches());
     }
 

@@ -1,7 +1,7 @@
 package io.evenjoin.storage.commit;
 
 import io.evenjoin.core.report.JoinReport;
-import io.evenjoin.storage.commit.RerunPolicy.Action;
+import io.evenjoin.storage.commit.RerunPolicy.Choice;
 import io.evenjoin.storage.commit.Statement.Digest;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Polling;
@@ -27,8 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A commit that stops in between is <i>interrupted</i>. What it has moved in stays, since a reader may have seen the
  * rows and acted on that. So does its {@link JobFolder}, as the record for the next run of the same statement, whose
- * {@link RerunPolicy} may make the remaining moves. An overwrite that does not read its own folder needs no record,
- * since its rerun replaces the same partitions. Any write that may be that run is treated as one.
+ * {@link RerunPolicy} may make the remaining moves. An overwrite that does not read its own folder simply runs again.
  *
  * <p>Once the record is deleted, a repeat of the statement is a new write. So all that can take long comes before that.
  * Staging, fencing and the three outcomes are those of {@link FolderCommit}; the outcome of an interrupted commit is
@@ -43,30 +42,16 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     private static final int MOVE_ATTEMPTS = 3;
 
     /**
-     * Runs before the join. If an interrupted commit of the same statement has the rows that the join would give,
-     * completes it and returns its result, so that no join is needed. An interrupted overwrite must be decided now,
-     * since it has changed the join's input, and so can a run whose rows will not be compared.
+     * Runs before the join. Completes an interrupted commit that stands for the statement, and returns its result, or throws if
+     * the user must choose. An append deletes an earlier one's record or rows only when it has its own.
      */
     static Optional<Committed> finishInterrupted(InPlaceOutput output, Statement statement) throws IOException {
         FolderOutput staging = output.stagingOutput();
         new DeadJobCleaner(staging.store()).cleanUp();
-        for (InterruptedRun run : InterruptedRun.of(statement, staging.writers())) {
-            Action action = run.judgeBeforeJoin(statement.reruns(), output);
-            if (!run.hasRowsToCompare()) {
-                action = statement.reruns().settle(action, run.facts(), output);
-            }
-            if (action == Action.COMPLETE) {
-                return Optional.of(complete(output, statement, run));
-            }
-            if (action == Action.KEEP) {
-                run.forget();
-            }
-            if (action == Action.LEAVE) {
-                // This overwrite makes the same rows again.
-                run.folder().noteDiscarded();
-            }
-        }
-        return Optional.empty();
+        Map<InterruptedRun, Choice> earlier = judgeInterrupted(output, statement, staging.writers());
+        return earlier.containsValue(Choice.COMPLETE) || !statement.reruns().appends()
+                ? apply(output, statement, earlier)
+                : Optional.empty();
     }
 
     private static Committed complete(InPlaceOutput output, Statement statement, InterruptedRun run)
@@ -128,7 +113,7 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
 
     Committed publishStaged(Manifest manifest, List<DataFile> files, Consumer<CommitStep> steps) throws IOException {
         Moves moves = prepare(files);
-        Map<InterruptedRun, Action> earlier = moves.replacesPartitions() ? Map.of() : judgeInterrupted(files);
+        Map<InterruptedRun, Choice> earlier = moves.replacesPartitions() ? Map.of() : judgeInterrupted(output, statement, new ConcurrentWriters(staged.folder()));
         // Record the moves before reporting CHECKED. A caller may check its lock at that step, and any later holder
         // of the lock will then see them.
         while (!beginAlone(moves, files)) {
@@ -138,7 +123,7 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
         // At that step, the caller makes sure that it may replace these.
         Set<Store.Entry> old = partitions.oldFiles();
         steps.accept(CommitStep.CHECKED);
-        Committed committed = apply(earlier).orElse(new Committed(manifest, false));
+        Committed committed = apply(output, statement, earlier).orElse(new Committed(manifest, false));
         if (!committed.alreadyThere()) {
             moveIntoPlace(moves, old, files, Set.of(), () -> partitions.takeBack(files));
         }
@@ -184,32 +169,31 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     }
 
     /**
-     * Decides what to do about each interrupted run of this append, and throws if the user must choose. Changes
+     * Decides what to do about each interrupted run that may be of the statement, and throws if the user must choose. Changes
      * nothing. If completing one run makes this one needless, only that run is returned.
      */
-    private Map<InterruptedRun, Action> judgeInterrupted(List<DataFile> files) throws IOException {
-        Map<InterruptedRun, Action> actions = new LinkedHashMap<>();
-        for (InterruptedRun run : InterruptedRun.of(statement, new ConcurrentWriters(staged.folder()))) {
-            Action action = run.judge(statement.reruns(), staged.folder(), files, output);
-            if (action == Action.COMPLETE) {
+    private static Map<InterruptedRun, Choice> judgeInterrupted(InPlaceOutput output, Statement statement, ConcurrentWriters writers) throws IOException {
+        Map<InterruptedRun, Choice> actions = new LinkedHashMap<>();
+        for (InterruptedRun run : InterruptedRun.of(statement, writers)) {
+            Choice action = run.judge(statement.reruns(), output);
+            if (action == Choice.COMPLETE) {
                 return Map.of(run, action);
             }
             actions.put(run, action);
         }
-        actions.replaceAll((run, action) -> statement.reruns().settle(action, run.facts(), output));
         return actions;
     }
 
     /** Carries out the actions. Returns the result of an earlier run if that was completed instead of this one. */
-    private Optional<Committed> apply(Map<InterruptedRun, Action> actions) throws IOException {
+    private static Optional<Committed> apply(InPlaceOutput output, Statement statement, Map<InterruptedRun, Choice> actions) throws IOException {
         Optional<Committed> instead = Optional.empty();
-        for (Map.Entry<InterruptedRun, Action> entry : actions.entrySet()) {
+        for (Map.Entry<InterruptedRun, Choice> entry : actions.entrySet()) {
             InterruptedRun run = entry.getKey();
             switch (entry.getValue()) {
                 case COMPLETE -> instead = Optional.of(complete(output, statement, run));
                 case REPLACE -> run.undo();
                 case KEEP -> run.forget();
-                case LEAVE, AMBIGUOUS -> {}
+                case FAIL -> throw new IllegalArgumentException("No choice was made");
             }
         }
         return instead;

@@ -175,7 +175,7 @@ public final class InPlaceOutput implements Output {
      * Deletes the record of a commit that has made all its moves, for a caller that has noted its success elsewhere. Its
      * job may have died in between.
      *
-     * @param id see {@link Statement.Digest#ofLine}
+     * @param id see {@link Statement.Digest#ofName}
      */
     public static void endCommitOf(Configuration hadoop, Path out, String id) throws IOException {
         if (!FolderOutput.supports(hadoop, out)) {
@@ -219,13 +219,7 @@ public final class InPlaceOutput implements Output {
                 List<DataFile> files = filesOf(dead);
                 List<String> folders =
                         files.stream().map(DataFile::folder).distinct().toList();
-                // The commit compares the rows of an append with those of its earlier run.
-                boolean isItsAppend = dead.moves()
-                        .filter(moves -> !moves.replacesPartitions())
-                        .flatMap(statement::digestIfSame)
-                        .isPresent();
-                if (!isItsAppend
-                        && !dead.stillStaged(files).isEmpty()
+                if ( !dead.stillStaged(files).isEmpty()
                         && statement.reruns().mayRead().test(folders)) {
                     return Optional.of(Location.child(folder.path(), dead.manifestFile()));
                 }
@@ -242,40 +236,10 @@ public final class InPlaceOutput implements Output {
 
     public boolean hasInterruptedRun() {
         try {
-            return !InterruptedRun.of(statement, stagingOutput.writers()).stream()
-                    .allMatch(InterruptedRun::simplyRunsAgain);
+            return !InterruptedRun.of(statement, stagingOutput.writers()).isEmpty();
         } catch (IOException e) {
             throw StorageFailure.opening(folder, e);
         }
-    }
-
-    /** The list of the files of an interrupted overwrite of some partitions, whichever statement it was. */
-    public Optional<Path> interruptedOverwrite() {
-        try {
-            ConcurrentWriters writers = stagingOutput.writers();
-            writers.awaitMoves(Moves::replacesPartitions);
-            for (JobFolder dead : writers.interrupted()) {
-                if (dead.moves().filter(Moves::replacesPartitions).isPresent()) {
-                    return Optional.of(Location.child(folder.path(), dead.manifestFile()));
-                }
-            }
-            return Optional.empty();
-        } catch (IOException e) {
-            throw StorageFailure.opening(folder, e);
-        }
-    }
-
-    /** For an overwrite that may have read the part which that one has left, and would then apply its change twice. */
-    public void requireNoInterruptedOverwrite() {
-        interruptedOverwrite().ifPresent(list -> {
-            throw new EvenJoinException(
-                    ErrorCode.AMBIGUOUS_RERUN,
-                    "An overwrite of " + folder + " was interrupted, so some partitions may be old and others new, and"
-                            + " this overwrite may rest on them. " + list
-                            + " lists the new files. It has written nothing.",
-                    "Mend the folder and delete that list. Or, if nothing in this statement comes from those rows, run it"
-                            + " once with " + RerunPolicy.SETTING + "=keep.");
-        });
     }
 
     /** See {@link InPlaceCommit#finishInterrupted}. */

@@ -283,7 +283,6 @@ record JobFolder(Store store, String out, String jobId, boolean nested) {
     private Set<String> stagedFiles() throws IOException {
         return PartitionFolders.list(store, fenced() + RESULT).orElse(List.of()).stream()
                 .map(Store.Entry::name)
-                .filter(name -> FileKind.ANY_FORMAT.matches(DataFile.baseName(name)))
                 .collect(Collectors.toSet());
     }
 
@@ -330,8 +329,11 @@ record JobFolder(Store store, String out, String jobId, boolean nested) {
     void remove() throws IOException {
         fence();
         // A folder that is fenced after this check has not been rolled back, and is left to the job that fenced it.
-        if (store.exists(named("fenced")) && rollBack() && !hasUnfinishedWork()) {
-            store.rename(named("fenced"), named("trash"));
+        if (store.exists(named("fenced")) && rollBack()) {
+            noteIfVoid();
+            if (!hasUnfinishedWork()) {
+                store.rename(named("fenced"), named("trash"));
+            }
         }
         store.delete(named("trash"));
     }
@@ -354,6 +356,23 @@ record JobFolder(Store store, String out, String jobId, boolean nested) {
             }
         }
         return store.exists(fenced() + ProgressEntry.FOLDER);
+    }
+
+    /** Leaves a {@link VoidJob} if this fenced job has a run id, and its whole result is still staged. */
+    private void noteIfVoid() throws IOException {
+        Optional<Manifest> staged = resultHasStayed() ? Manifest.ofCommitIn(store, fenced() + RESULT) : Optional.empty();
+        if (staged.isEmpty() || !staged.get().job().hasRunId()) {
+            return;
+        }
+        List<String> replaced =
+                Moves.read(store, fenced() + MOVES).map(Moves::replaced).orElse(List.of());
+        List<DataFile> files = staged.get().files();
+        // The last check shows that no other job has taken the folder away during the others.
+        if (stillStaged(files).size() == files.size()
+                && !new ReplacedPartitions(store, fenced(), replaced).haveChanged()
+                && resultHasStayed()) {
+            VoidJob.of(this, staged.get()).create();
+        }
     }
 
     /** Undoes what a fenced job left half done. Returns false if its folder must stay. */

@@ -16,37 +16,21 @@ import java.util.Optional;
  * job that may have to clean up after this one.
  *
  * @param statement the text of the statement's {@link Digest}. It is empty if no rerun need complete these moves.
+ * @param identity that of the digest. It is empty if any overwrite may follow.
  * @param replaced the partition folders to replace; none for an append
  * @param replacedContent a digest of what these hold, if the statement has a digest
  * @param table the table whose catalog must be told of them; see {@link PendingCatalog}. Empty if there is none.
  */
-record Moves(
-        String statement,
-        String shape,
-        String form,
-        String inputs,
-        String identity,
-        List<String> replaced,
-        String replacedContent,
-        String table) {
+record Moves(String statement, String identity, List<String> replaced, String replacedContent, String table) {
     private static final ObjectMapper JSON =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
     static Moves of(Optional<Digest> digest, List<String> replaced, String table) {
-        return digest.map(known -> new Moves(
-                        known.text(),
-                        known.shape(),
-                        known.form(),
-                        known.inputs(),
-                        known.identity(),
-                        replaced,
-                        "",
-                        table))
-                .orElse(new Moves("", "", "", "", "", replaced, "", table));
-    }
+        return new Moves(digest.map(Digest::text).orElse(""), digest.map(Digest::identity).orElse(""), replaced, "", table);
+}
 
     Moves replacing(String content) {
-        return new Moves(statement, shape, form, inputs, identity, replaced, content, table);
+        return new Moves(statement, identity, replaced, content, table);
     }
 
     /**

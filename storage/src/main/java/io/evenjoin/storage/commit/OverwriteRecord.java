@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  *   /day=1/                     a replaced folder, of which the whole output is /
  *   day=1/part-0-JOB.parquet    a new file
  *   #rank 2                     above that of every record that the job has seen
- *   #statement SHAPE IDENTITY   see {@link Digest}
+ *   #statement IDENTITY         see {@link Digest}
  * </pre>
  */
 record OverwriteRecord(List<String> lines) {
@@ -21,7 +21,7 @@ record OverwriteRecord(List<String> lines) {
 
     static OverwriteRecord of(List<String> paths, long rank, Optional<Digest> digest) {
         Stream<String> notes = Stream.concat(
-                Stream.of(RANK + rank), digest.stream().map(own -> STATEMENT + own.shape() + " " + own.identity()));
+                Stream.of(RANK + rank), digest.stream().map(own -> STATEMENT + own.identity()));
         return new OverwriteRecord(Stream.concat(paths.stream(), notes).toList());
     }
 
@@ -37,9 +37,9 @@ record OverwriteRecord(List<String> lines) {
         return after(RANK).map(Long::parseLong).orElse(0L);
     }
 
-    /** Whether it is that of a statement like this one, whose constants or functions may give other values. */
+    /** Whether it is a statement's, and nothing proves that this one gives the same values. */
     boolean mayDifferInValuesFrom(Digest own) {
-        return after(STATEMENT + own.shape() + " ")
+        return after(STATEMENT)
                 .filter(identity -> !own.hasIdentity(identity))
                 .isPresent();
     }

@@ -107,4 +107,13 @@ final class PartitionFolders {
         }
         return folders;
     }
+
+    /** Whether a path is the folder or lies in it. The whole output is "". */
+    static boolean isIn(String path, String folder) {
+        return folder.isEmpty() || (path + "/").startsWith(folder + "/");
+    }
+
+    static boolean overlap(String folder, List<String> others) {
+        return others.stream().anyMatch(other -> isIn(folder, other) || isIn(other, folder));
+    }
 }

@@ -1,5 +1,6 @@
 package io.evenjoin.storage.commit;
 
+import io.evenjoin.storage.store.Uninterrupted;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinReport;
@@ -11,12 +12,13 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Any commit to a folder, with the steps that a {@link RunWrite} adds to it.
+ * A commit to a folder on a local disk or HDFS, with the steps that a {@link RunWrite} adds to it.
  *
  * @param winner gives the result of another driver of the same run, to which this commit has lost
  */
 record RecordedCommit(PendingCommit commit, RunWrite run, Supplier<Optional<Committed>> winner)
         implements PendingCommit {
+
     @Override
     public StagingArea staging() {
         return commit.staging();
@@ -34,36 +36,11 @@ record RecordedCommit(PendingCommit commit, RunWrite run, Supplier<Optional<Comm
 
     @Override
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
-        return run.inTurn(() -> publishAndRecord(files, report, steps));
-    }
-
-    private Committed publishAndRecord(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
-        String job =
-                staging() instanceof StagingFolder folder ? folder.jobId() : ((CommitterStaging) staging()).jobId();
+        Committed result;
         try {
-            Committed result = publishOrWithdraw(job, files, report, steps);
-            run.committed(result);
-            steps.accept(CommitStep.PUBLISHED);
-            return result;
-        } catch (EvenJoinException failure) {
-            if (failure.code() != ErrorCode.OUTPUT_EXISTS) {
-                throw failure;
-            }
-            return winner.get().orElseThrow(() -> failure);
-        }
-    }
-
-    @Override
-    public void close() {
-        commit.close();
-    }
-
-    private Committed publishOrWithdraw(
-            String job, List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
-        try {
-            return commit.publish(files, report, step -> {
+            result = commit.publish(files, report, step -> {
                 if (step == CommitStep.CHECKED) {
-                    begin(job, files);
+                    begin(files);
                 }
                 if (step != CommitStep.PUBLISHED) {
                     steps.accept(step);
@@ -73,13 +50,25 @@ record RecordedCommit(PendingCommit commit, RunWrite run, Supplier<Optional<Comm
             if (failure.code() != ErrorCode.COMMIT_UNKNOWN) {
                 run.failed();
             }
-            throw failure;
+            if (failure.code() != ErrorCode.OUTPUT_EXISTS) {
+                throw failure;
+            }
+            return winner.get().orElseThrow(() -> failure);
         }
+        run.committed(result);
+        steps.accept(CommitStep.PUBLISHED);
+        return result;
     }
 
-    private void begin(String job, List<DataFile> files) {
+    @Override
+    public void close() {
+        commit.close();
+        Uninterrupted.run(run::close);
+    }
+
+    private void begin(List<DataFile> files) {
         try {
-            run.begin(job, files);
+            run.begin(((StagingFolder) staging()).jobId(), files);
         } catch (IOException e) {
             throw StorageFailure.committing(run, e);
         }

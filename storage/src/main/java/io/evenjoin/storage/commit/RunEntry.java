@@ -1,81 +1,49 @@
 package io.evenjoin.storage.commit;
 
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
 
 /**
  * One write in a {@link RunRecord}.
  *
  * @param job the id of the job that staged its files
- * @param sequence higher than that of the run's earlier writes
- * @param replaced the partition folders that it replaces, of which the whole target is ""
- * @param witness describes one file that the target had before the commit, or is empty if it had none. While that file
- *     is there, nothing has replaced the whole folder.
- * @param isRefill whether it has written again what was dropped. It then need not be later than what its folders held before.
- * @param isDone whether its commit is known to have taken effect
- * @param isCleared whether a statement of its own run was about to delete all its files, as a TRUNCATE does
+ * @param name its {@link Statement.Digest#ofName name} in the record of an interrupted commit
+ * @param kind empty if version 0.4 or 0.3 has recorded it
+ * @param replaced the partition folders that it replaces, of which the whole folder is ""
+ * @param isDone whether its commit is known to have taken effect. Otherwise the entry is <i>open</i>.
  */
 record RunEntry(
-        String job,
-        int sequence,
-        StatementKey statement,
-        RunSources sources,
-        List<String> files,
-        List<String> replaced,
-        String witness,
-        boolean isRefill,
-        boolean isDone,
-        boolean isCleared) {
+        String job, String name, Optional<WriteKind> kind, List<String> files, List<String> replaced, boolean isDone) {
+
     RunEntry done() {
-        return new RunEntry(job, sequence, statement, sources, files, replaced, witness, isRefill, true, isCleared);
+        return new RunEntry(job, name, kind, files, replaced, true);
     }
 
-    boolean hasJobOf(RunEntry other) {
-        return job.equals(other.job);
+    boolean touches(String partition) {
+        return PartitionFolders.overlap(partition, places());
     }
 
-    boolean replaces(String path) {
-        return replaced.stream().anyMatch(folder -> isIn(path, folder));
+    /** How a write with the same id differs from this one, if it does. An old entry shows only where its files went, and how. */
+    Optional<String> differenceFrom(WriteKind other) {
+        if (kind.isPresent()) {
+            return kind.get().differenceFrom(other);
+        }
+        if (!places().stream().allMatch(place -> PartitionFolders.isIn(place, other.partition()))) {
+            return Optional.of("also outside the partition " + other.partition());
+        }
+        return Optional.of("by an overwrite")
+                .filter(any -> !replaced.isEmpty() && other.mode() == WriteKind.Mode.APPEND);
     }
 
-    RunEntry cleared() {
-        return new RunEntry(job, sequence, statement, sources, files, replaced, witness, isRefill, isDone, true);
-    }
-
-    /** Whether it has removed all that was where its files went. */
-    boolean isOverwrite() {
-        return files.isEmpty() || !replaced.isEmpty();
-    }
-
-    /** Those that it has written or replaced. */
-    List<String> folders() {
-        Stream<String> written = files.stream().map(file -> file.substring(0, Math.max(0, file.lastIndexOf('/'))));
-        return isOverwrite() ? replaced : written.distinct().toList();
-    }
-
-    /** The same, or the whole target if it had no rows to choose them. */
-    List<String> place() {
-        return folders().isEmpty() ? List.of("") : folders();
-    }
-
-    /** Whether it came before the other, in one of the same folders. */
-    boolean liesUnder(RunEntry other) {
-        return sequence < other.sequence && touches(other.folders());
-    }
-
-    boolean touches(List<String> others) {
-        return folders().stream().anyMatch(own -> overlaps(own, others));
-    }
-
-    List<String> replacedAmong(List<String> others) {
-        return replaced.stream().filter(own -> overlaps(own, others)).toList();
-    }
-
-    private static boolean overlaps(String folder, List<String> others) {
-        return others.stream().anyMatch(other -> isIn(folder, other) || isIn(other, folder));
-    }
-
-    private static boolean isIn(String path, String folder) {
-        return folder.isEmpty() || (path + "/").startsWith(folder + "/");
+    private List<String> places() {
+        if (kind.isPresent()) {
+            return List.of(kind.get().partition());
+        }
+        return !replaced.isEmpty()
+                ? replaced
+                : files.stream()
+                        .map(file -> file.substring(0, Math.max(0, file.lastIndexOf('/'))))
+                        .distinct()
+                        .toList();
     }
 }

@@ -1,162 +1,125 @@
 package io.evenjoin.storage.commit;
 
+import org.slf4j.Logger;
+import org.apache.commons.lang3.function.FailableRunnable;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.RerunPolicy.Choice;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Polling;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes one statement take effect once for its run id. It keeps the run's {@link RunRecord} in step with the commit, and
- * makes the {@link RunDecision} before the work and again in the commit.
+ * The one write that a run id names for a target, which is a folder with any static partition. It takes effect at most once:
+ * only the files of the target's only {@link RunEntry} are ever published, and an entry goes only if its job has published nothing.
  *
  * <pre>
  *   decide --> stage --> add the entry --> look again --> commit --> mark the entry as done
  *                             ^                | another driver has added one
- *                             `--- decide &lt;--- take the entry back
+ *                             `--- wait &lt;--- take the entry back
+ *
+ *   the target's entry, once its job is fenced       a retry
+ *   none, or that of a {@link VoidJob}               writes
+ *   one whose commit is interrupted                  completes that commit
+ *   one whose files are all there                    succeeds without work
+ *   any other, or one of another {@link WriteKind}   stops, until the user has made a {@link Choice}
  * </pre>
  *
- * <p>Each driver looks after it has written, so of two that commit at once, at most one goes on. An entry that is not done
- * counts only once its job is fenced, since the folder then shows for good whether that job has committed.
+ * <p>Each driver looks after it has written, so of two that commit at once, at most one goes on.
  */
 public final class RunWrite {
-    /**
-     * What the statement does.
-     *
-     * @param replaced gives the folders that these files replace, of which the whole target is ""
-     * @param rows equal for two runs of the statement only if they would give the same rows
-     * @param unknownPart what keeps the statement from being compared with others
-     * @param partition the folder that the statement names for all its rows, or "" if it names none
-     * @param hasOurWriter whether it is a statement of Spark's whose files evenjoin's writer makes
-     */
-    public record Effect(
-            boolean appends,
-            Function<List<DataFile>, List<String>> replaced,
-            BooleanSupplier mayReadTarget,
-            String rows,
-            Optional<String> unknownPart,
-            Choice choice,
-            String partition,
-            boolean hasOurWriter,
-            RunInputs inputs) {
-        public Effect(
-                boolean appends,
-                Function<List<DataFile>, List<String>> replaced,
-                BooleanSupplier mayReadTarget,
-                String rows,
-                Optional<String> unknownPart,
-                Choice choice) {
-            this(appends, replaced, mayReadTarget, rows, unknownPart, choice, "", false, RunInputs.UNTOUCHED);
-        }
-    }
+    private static final Logger LOG = LoggerFactory.getLogger(RunWrite.class);
+private static final String PREFIX = "run";
 
     private final RunRecord record;
     private final RunTarget target;
-    private final RunAttempt attempt;
-    private final StatementKey key;
-    private final Effect effect;
+    private final TargetEntries entries;
+    private final WriteKind kind;
+    private final Function<List<DataFile>, List<String>> replaced;
+    private final Choice choice;
+    private final String ownName;
 
-    /** The entries on which the last decision rests. */
-    private List<RunEntry> seen = List.of();
-    /** The other entries that it has found: those whose files the run itself, or the folder's removal, has dropped. */
-    private final List<RunEntry> dropped = new ArrayList<>();
-    /** Those that stand for nothing once this statement has committed, unless their commit is still interrupted. */
-    private final Set<RunEntry> superseded = new LinkedHashSet<>();
-
-    private Optional<List<String>> writtenFolders = Optional.empty();
-    private Optional<RunEntry> skipped = Optional.empty();
+    /** That of the interrupted commit which the last decision has found, or else {@link #ownName}. */
+    private String name;
+    /** The entry of that commit. */
     private Optional<RunEntry> resumed = Optional.empty();
+    /** The entry in whose place the user lets this write run. */
+    private Optional<RunEntry> overruled = Optional.empty();
+
     private Optional<RunEntry> begun = Optional.empty();
 
-    public RunWrite(RunRecord record, RunAttempt attempt, StatementKey key, Effect effect) {
+    RunWrite(
+            RunRecord record,
+            WriteKind kind,
+            Function<List<DataFile>, List<String>> replaced,
+            Choice choice,
+            Optional<String> shapeIn03) {
         this.record = record;
-        this.target = record.target();
-        this.attempt = attempt;
-        this.key = key;
-        this.effect = effect;
+        this.target = new RunTarget(record.hadoop(), record.root());
+        this.entries = new TargetEntries(record, kind.partition(), new OldRuns(record, target, shapeIn03));
+        this.kind = kind;
+        this.replaced = replaced;
+        this.choice = choice;
+        this.ownName = kind.mode() == WriteKind.Mode.COMMAND
+                ? record.runId()
+                : PREFIX + RunRecord.hash(kind.partition() + "//" + record.runId());
+        this.name = ownName;
     }
 
-    /** The statement's id, which is that of the interrupted write that it resumes. */
-    public String id() {
-        return resumed.map(entry -> entry.statement().id()).orElse(key.id());
+    /**
+     * @param replaced gives the folders that these files replace, of which the whole folder is ""
+     * @param shapeIn03 the digest of the statement and the id by which version 0.3 named the write
+     */
+    public static RunWrite of(
+            Configuration hadoop,
+            Path folder,
+            String runId,
+            WriteKind kind,
+            Function<List<DataFile>, List<String>> replaced,
+            Choice choice,
+            String shapeIn03) {
+        return new RunWrite(
+                RunRecord.of(hadoop, folder, runId), kind, replaced, choice, Optional.of(PREFIX + shapeIn03));
     }
 
-    /** Whether the last decision has found an interrupted commit of this statement, for the caller to finish. */
+    /** Names the write in its manifest, and in the record of its interrupted commit. */
+    public String name() {
+        return name;
+    }
+
+    /** Whether such a record is known to be of another write, which its own retry will complete. */
+    public boolean namesAnotherWrite(String text) {
+        return text.startsWith(PREFIX) && !text.equals(name);
+    }
+
+    /** Whether the last decision has found an interrupted commit of this write, for the caller to finish. */
     public boolean resumes() {
         return resumed.isPresent();
     }
 
-    /** Whether the last decision lets it write dropped rows again, although its inputs have other files by now. */
-    public boolean runsAgainOnOtherInputs() {
-        return droppedRun()
-                .filter(entry -> !entry.statement().inputs().equals(key.inputs()))
-                .isPresent();
-    }
-
-    /** The files that the statement has written before, if the last decision lets it write their rows again. */
-    public List<String> droppedFiles() {
-        return droppedRun().map(RunEntry::files).orElse(List.of());
-    }
-
-    /** An input of those files that the run has emptied since, and that this try has not filled again. */
-    public Optional<String> emptiedInput() {
-        return droppedRun().flatMap(entry -> new ChangedInputs(record, attempt).emptiedOf(entry.sources()));
-    }
-
-    /** Whether a statement with this id is known to be of the same run, and may be this one. */
-    public boolean isOfThisRun(String id) {
-        return id.startsWith(key.shape())
-                || seen.stream().anyMatch(entry -> entry.statement().id().equals(id) && mayBeItsEarlierTry(entry));
-    }
-
-    /** Whether the run has recorded a write that may be this statement's. Changes nothing. */
+    /** Whether the target has an entry. Changes nothing. */
     public boolean mayHaveHappened() {
         try {
-            return !target.entriesOfVersion03(key.shape()).isEmpty()
-                    || record.entries().stream()
-                            .anyMatch(entry -> key.isSame(entry.statement())
-                                    || (key.resembles(entry.statement()) && !attempt.hasClaimed(entry)));
+            return !entries.asRecorded().isEmpty();
         } catch (IOException e) {
             throw StorageFailure.opening(record, e);
         }
     }
 
-    /** Whether this try has deleted rows that the statement has written before. */
-    public boolean hasLostItsRows() {
+    /** Throws if version 0.4 has written here under this id. It kept all of a stream's micro-batches under one. */
+    public void requireNoOldEntry() {
         try {
-            for (RunEntry entry : record.entries()) {
-                if (key.isSame(entry.statement())
-                        && entry.files().stream().anyMatch(attempt::hasDeleted)
-                        && !target.shows(entry)) {
-                    return true;
-                }
-            }
-            return false;
-        } catch (IOException e) {
-            throw StorageFailure.opening(record, e);
-        }
-    }
-
-    /** For a statement that writes nothing because its target exists. An earlier try of it may have made that target. */
-    public void passOver() {
-        try {
-            List<RunEntry> same = record.entries().stream()
-                    .filter(entry -> entry.isDone() && key.isSame(entry.statement()))
-                    .toList();
-            if (!same.isEmpty() && same.stream().noneMatch(attempt::hasClaimed)) {
-                attempt.claim(same.get(0), effect.rows());
+            if (entries.asRecorded().stream().anyMatch(entry -> entry.kind().isEmpty())) {
+                throw record.ambiguous(
+                        "with an earlier version of evenjoin, which may have committed this micro-batch",
+                        "Stop the stream between two batches with that version, and then start it with a new run id.");
             }
         } catch (IOException e) {
             throw StorageFailure.opening(record, e);
@@ -164,24 +127,31 @@ public final class RunWrite {
     }
 
     /**
-     * Returns the files that the statement has written if it has taken effect, and is empty if it must run.
+     * Returns the files of the write if it has taken effect, and is empty if it must run or be completed.
      *
-     * @throws EvenJoinException AMBIGUOUS_RERUN if neither is certain
+     * @throws EvenJoinException AMBIGUOUS_RERUN if neither is certain, or UNSUPPORTED_WRITE if it could not be recorded
      */
     public Optional<List<String>> decide() {
-        return inTurn(() -> {
-            try {
-                skipped = skipped.isPresent() ? skipped : committedRun();
-                return skipped.map(RunEntry::files);
-            } catch (IOException e) {
-                throw StorageFailure.opening(record, e);
+        resumed = Optional.empty();
+        overruled = Optional.empty();
+        try {
+            Optional<RunEntry> earlier = entries.settled();
+            entries.deleteNeedlessProofs(ownName);
+            if (earlier.isPresent()) {
+                return judge(earlier.get());
             }
-        });
+            record.create();
+            entries.requireNoneUnderAnotherPath();
+            name = entries.old().interruptedName().orElse(ownName);
+            return Optional.empty();
+        } catch (IOException e) {
+            throw StorageFailure.opening(record, e);
+        }
     }
 
     /**
      * The same output, whose commits are recorded. Call {@link #decide} before one begins. Only that tells whether the
-     * statement has happened, so a preview ignores what the folder holds.
+     * write has happened, so a preview ignores what the folder holds.
      */
     public Output recording(Output output) {
         return new RecordedOutput(
@@ -195,74 +165,44 @@ public final class RunWrite {
     }
 
     /**
-     * Records that these files are all in place. A commit of many steps must call it before its last step, since it may
-     * be completing another job's write.
+     * Records that these files are all in place. A commit of many steps must call it before its last step. An interrupted
+     * commit of version 0.3 has no entry yet.
      */
     public void finish(List<DataFile> files) throws IOException {
-        RunEntry own = entryFor(JobFolder.newJobId(), files, "");
-        RunEntry written = Stream.concat(begun.stream(), superseded.stream())
-                .filter(entry -> entry.files().equals(own.files()))
-                .findFirst()
-                .orElse(own);
-        markDone(written);
-        boolean isNew = resumed.isEmpty() && droppedRun().isEmpty();
-        attempt.noteWrite(known().filter(other -> !attempt.hasClaimed(other))
-                .anyMatch(other -> isNew || (!superseded.contains(other) && other.liesUnder(written))));
-        decision().claim(written);
-        begun = begun.filter(entry -> !entry.equals(written));
-        superseded.remove(written);
-    }
-
-    /** Runs a decision or a commit while no other thread of this try runs one on the target. */
-    <T> T inTurn(Supplier<T> step) {
-        try {
-            attempt.turn().lockInterruptibly();
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw StorageFailure.opening(record, new InterruptedIOException("interrupted before its commit"));
+        RunEntry own = entryFor(JobFolder.newJobId(), files);
+        Optional<RunEntry> recorded = record.entries().stream()
+                .filter(entry -> entry.touches(kind.partition()) && entry.files().equals(own.files()))
+                .findFirst();
+        if (recorded.isEmpty()) {
+            record.add(own);
         }
-        try {
-            return step.get();
-        } finally {
-            attempt.turn().unlock();
-        }
+        record.markDone(recorded.orElse(own));
+        begun = begun.filter(entry -> !entry.files().equals(own.files()));
     }
 
     /** The step behind the fence: the job's files are staged, and it has changed nothing that a reader sees. */
     void begin(String job, List<DataFile> files) throws IOException {
+        RunEntry own = entryFor(job, files);
         withdraw();
-        List<RunEntry> ofOtherThreads =
-                unseen().stream().filter(attempt::hasClaimed).toList();
-        if (ofOtherThreads.stream().anyMatch(entry -> effect.appends() && key.isSame(entry.statement()))) {
-            throw overtaken();
-        }
-        seen = Stream.concat(
-                        seen.stream().filter(known -> ofOtherThreads.stream().noneMatch(known::hasJobOf)),
-                        ofOtherThreads.stream())
-                .toList();
         while (true) {
-            RunEntry entry = entryFor(
-                    job,
-                    files,
-                    target.witness(files.isEmpty() ? effect.replaced().apply(files) : List.of()));
-            writtenFolders = Optional.of(entry.folders());
-            if (resumed.isEmpty() && !refills()) {
-                if (effect.choice() == Choice.COMPLETE
-                        && decision().earlierRun().isPresent()) {
-                    throw overtaken();
-                }
-                superseded.addAll(decision().requireNew(entry.replaced()));
-            }
-            begun = Optional.of(entry);
-            record.add(entry);
-            if (unseen().stream().allMatch(entry::equals)) {
-                return;
+            begun = Optional.of(own);
+            record.add(own);
+            if (entries.current().stream().allMatch(entry -> entry.equals(own) || isOverruled(entry))) {
+                break;
             }
             withdraw();
             Polling.pauseAtRandom();
-            if (earlierRun(true).isPresent()) {
-                throw overtaken();
+            if (entries.settled().filter(entry -> !isOverruled(entry)).isPresent()) {
+                // The caller then decides again.
+                throw new EvenJoinException(
+                        ErrorCode.OUTPUT_EXISTS,
+                        "Another driver with the same run id has begun its commit to " + this
+                                + ". This one has written nothing.",
+                        "Run the statement again with that id.");
             }
+        }
+        if (overruled.isPresent()) {
+            record.remove(overruled.get());
         }
     }
 
@@ -273,13 +213,6 @@ public final class RunWrite {
                 finish(result.manifest().files());
             }
             withdraw();
-            for (RunEntry entry : superseded) {
-                if (!target.isInterrupted(entry)
-                        && (entry.isDone() || record.fileOf(entry).isPresent())) {
-                    record.remove(entry);
-                    attempt.forget(entry);
-                }
-            }
         } catch (IOException | RuntimeException e) {
             throw StorageFailure.unknown(target.root(), e);
         }
@@ -287,11 +220,13 @@ public final class RunWrite {
 
     /** Call it if the commit has failed, and can never take effect. */
     void failed() {
-        try {
-            withdraw();
-        } catch (IOException e) {
-            LoggerFactory.getLogger(RunWrite.class).info("The next try removes an entry of {}", record, e);
-        }
+        ifPossible(this::withdraw);
+    }
+
+    /** Call it once the job has cleaned up. An entry that is still open then is the next try's to settle. */
+    void close() {
+        begun = Optional.empty();
+        ifPossible(() -> entries.deleteNeedlessProofs(name));
     }
 
     @Override
@@ -299,176 +234,56 @@ public final class RunWrite {
         return target.root().toString();
     }
 
-    private Optional<RunEntry> committedRun() throws IOException {
-        Optional<RunEntry> earlier = earlierRun(false);
-        resumed = Optional.empty();
-        superseded.clear();
-        if (refills()) {
-            decision().requireVacated(droppedRun().get());
-            superseded.add(droppedRun().get());
-            attempt.forget(droppedRun().get());
-            return earlier;
-        }
-        if (earlier.isEmpty()) {
-            decision().requireNew(effect.replaced().apply(List.of()));
-            for (RunEntry entry : dropped) {
-                if (mayBeItsEarlierTry(entry)) {
-                    decision().requireVacated(entry);
-                }
+    private Optional<List<String>> judge(RunEntry entry) throws IOException {
+        Optional<String> difference = entry.differenceFrom(kind);
+        if (difference.isEmpty() || choice == Choice.COMPLETE) {
+            if (target.isInterrupted(entry)) {
+                name = entry.name();
+                resumed = Optional.of(entry);
+                overruled = resumed.filter(any -> choice == Choice.KEEP || choice == Choice.REPLACE);
+                return Optional.empty();
             }
-            droppedRun().ifPresent(superseded::add);
-            for (RunEntry entry : seen) {
-                if (!entry.isDone() && target.isInterrupted(entry)) {
-                    superseded.add(entry);
-                }
-            }
-            return earlier;
+            difference = doubtAbout(entry);
         }
-        RunEntry entry = earlier.get();
-        if (entry.isDone() && target.isOnObjectStore()) {
-            target.endCommitOnObjectStore(entry);
-        } else if (target.isInterrupted(entry) || (!entry.isDone() && effect.choice() == Choice.KEEP)) {
-            resumed = earlier;
-            superseded.add(entry);
-            return Optional.empty();
+        if (difference.isEmpty() || choice == Choice.COMPLETE) {
+            LOG.warn("The run '{}' has already written to {}, so this write is skipped", record.runId(), this);
+return Optional.of(entry.files());
         }
-        decision().skip(entry);
-        try {
-            target.removeDeadJobs();
-        } catch (IOException e) {
-            LoggerFactory.getLogger(RunWrite.class).info("Could not look for dead jobs beside {}", this, e);
+        if (choice != Choice.KEEP) {
+            throw record.ambiguous(
+                    difference.get(),
+                    "A run id names one write to one target, so give any other write an id of its own. If this is the retry, run it once with "
+                            + RerunPolicy.SETTING
+                            + " set to complete, to skip it; or to keep, to write it again.");
         }
-        return earlier;
+        overruled = Optional.of(entry);
+        return Optional.empty();
     }
 
-    /** @param waitsForRivals see {@link RunTarget#outlast} */
-    private Optional<RunEntry> earlierRun(boolean waitsForRivals) throws IOException {
-        List<RunEntry> entries = new ArrayList<>(target.entriesOfVersion03(key.shape()));
-        dropped.clear();
-        for (RunEntry entry : fencedEntries(waitsForRivals)) {
-            settle(entry).ifPresent(entries::add);
-        }
-        seen = entries;
-        return refills() ? Optional.empty() : decision().earlierRun();
+    /** A compaction removes files and keeps their rows. A TRUNCATE does not, and nothing tells the two apart. */
+    private Optional<String> doubtAbout(RunEntry entry) throws IOException {
+        Optional<String> missing = target.missingFile(entry);
+        return entry.isDone()
+                ? missing.map(file -> "but its file " + file + " has since been removed")
+                : Optional.of("unless it died just before. The folder has changed since"
+                        + missing.map(file -> ", and lacks its file " + file).orElse(""));
     }
 
-    /** Whether the run has dropped all that the statement has written. */
-    private boolean refills() {
-        return droppedRun().isPresent() && seen.stream().noneMatch(entry -> key.isSame(entry.statement()));
+    private boolean isOverruled(RunEntry entry) {
+        return overruled.map(RunEntry::job).equals(Optional.of(entry.job()));
     }
 
-    private Optional<RunEntry> droppedRun() {
-        return dropped.stream().filter(entry -> key.isSame(entry.statement())).findFirst();
-    }
-
-    /** The entries, once none of their jobs can change the target any more. */
-    private List<RunEntry> fencedEntries(boolean waitsForRivals) throws IOException {
-        List<String> fenced = new ArrayList<>();
-        while (true) {
-            List<RunEntry> entries = record.entries();
-            List<RunEntry> open = entries.stream()
-                    .filter(entry -> !entry.isDone() && !fenced.contains(entry.job()))
-                    .toList();
-            if (open.isEmpty()) {
-                return entries;
-            }
-            for (RunEntry entry : open) {
-                if (target.outlast(entry, record, waitsForRivals || !key.isSame(entry.statement()))) {
-                    fenced.add(entry.job());
-                }
-            }
-        }
-    }
-
-    /** Brings an entry up to date. Empty if its commit never happened, or if it belongs among the {@link #dropped} ones. */
-    private Optional<RunEntry> settle(RunEntry entry) throws IOException {
-        boolean isMissing = target.isMissing();
-        if (entry.isDone() && !entry.isCleared() && (!isMissing || wasOverwrittenFromAbove(entry))) {
-            return Optional.of(entry);
-        }
-        int missing = target.missingFiles(entry).size();
-        boolean isOver = !entry.isDone() && (isMissing || !target.isInterrupted(entry));
-        if (missing == entry.files().size() && isOver && target.cannotHoldRowsOf(entry)) {
-            record.remove(entry);
-            return Optional.empty();
-        }
-        if (missing == entry.files().size() && (isMissing || entry.isCleared())) {
-            record.markCleared(entry);
-            dropped.add(entry);
-            return Optional.empty();
-        }
-        if (missing == 0 && isOver && (!entry.files().isEmpty() || target.holdsOnly(entry))) {
-            target.force();
-            markDone(entry);
-            return Optional.of(entry.done());
-        }
-        return Optional.of(entry);
-    }
-
-    /** Whether a later overwrite of its table has removed the partition that an earlier try wrote. It may have kept the rows. */
-    private boolean wasOverwrittenFromAbove(RunEntry entry) throws IOException {
-        return !attempt.hasClaimed(entry)
-                && !entry.files().isEmpty()
-                && record.receipts().ofOverwritesAbove().stream()
-                        .anyMatch(above -> !above.isRefill()
-                                && !attempt.hasClaimed(above)
-                                && entry.sources().isBefore(above.sources()));
-    }
-
-    private void markDone(RunEntry entry) throws IOException {
-        record.markDone(entry);
-        if (!entry.statement().shape().equals(CommandRun.SHAPE)) {
-            record.receipts().add(entry);
-        }
-    }
-
-    private Stream<RunEntry> known() {
-        return Stream.concat(seen.stream(), dropped.stream());
-    }
-
-    /** The entries that have come or changed since the last decision. */
-    private List<RunEntry> unseen() throws IOException {
-        return record.entries().stream()
-                .filter(entry -> !seen.contains(entry) && dropped.stream().noneMatch(entry::hasJobOf))
-                .toList();
-    }
-
-    /** It may be so under another plan. */
-    private boolean mayBeItsEarlierTry(RunEntry entry) {
-        return !attempt.hasClaimed(entry) && entry.touches(List.of(effect.partition()));
-    }
-
-    /** The caller then decides again. */
-    private EvenJoinException overtaken() {
-        return new EvenJoinException(
-                ErrorCode.OUTPUT_EXISTS,
-                "Another driver with the same run id has begun its commit to " + target.root()
-                        + ". This one has written nothing.",
-                "Run the statement again with that id.");
-    }
-
-    private RunDecision decision() {
-        return new RunDecision(record, attempt, key, effect, writtenFolders, seen);
-    }
-
-    private RunEntry entryFor(String job, List<DataFile> files, String witness) {
-        // A refill keeps its place among the writes that this try has yet to reach.
-        Stream<RunEntry> before = refills() ? known().filter(attempt::hasClaimed) : known();
-        int sequence = Math.max(
-                before.mapToInt(RunEntry::sequence).max().orElse(0) + 1,
-                droppedRun().map(RunEntry::sequence).orElse(0));
+    private RunEntry entryFor(String job, List<DataFile> files) {
         List<String> names = files.stream().map(DataFile::name).toList();
-        return new RunEntry(
-                job,
-                sequence,
-                key.withId(id()),
-                RunSources.now(effect.inputs().folders()),
-                names,
-                effect.replaced().apply(files),
-                witness,
-                droppedRun().isPresent(),
-                false,
-                false);
+        return new RunEntry(job, name, Optional.of(kind), names, replaced.apply(files), false);
+    }
+
+    private void ifPossible(FailableRunnable<IOException> step) {
+        try {
+            step.run();
+        } catch (IOException | RuntimeException e) {
+            LOG.info("The next try tidies {}", record, e);
+        }
     }
 
     private void withdraw() throws IOException {

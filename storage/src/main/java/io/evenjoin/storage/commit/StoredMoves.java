@@ -1,11 +1,12 @@
 package io.evenjoin.storage.commit;
 
+import org.apache.commons.lang3.StringUtils;
 import java.util.List;
 
 /**
  * {@link Moves} as JSON, under the rules of {@link StoredManifest}.
  *
- * @param shape null in a record of 0.2, as is the table
+ * @param shape empty since 0.5, as are the form and the inputs. It is null in a record of 0.2, as is the table.
  * @param identity null before 0.4
  */
 record StoredMoves(
@@ -20,9 +21,7 @@ record StoredMoves(
     static StoredMoves of(Moves moves) {
         return new StoredMoves(
                 moves.statement(),
-                moves.shape(),
-                moves.form(),
-                moves.inputs(),
+                "", "", "",
                 moves.identity(),
                 moves.replaced(),
                 moves.replacedContent(),
@@ -30,6 +29,7 @@ record StoredMoves(
     }
 
     Moves live() {
-        return new Moves(statement, shape, form, inputs, identity, replaced, replacedContent, table);
+        // Version 0.4 gave an overwrite with a function no identity, and its shape equals none.
+        return new Moves(statement, StringUtils.defaultString(StringUtils.firstNonEmpty(identity, shape)), replaced, replacedContent, table);
     }
 }

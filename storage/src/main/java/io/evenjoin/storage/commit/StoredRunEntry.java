@@ -14,38 +14,29 @@ import java.util.stream.Stream;
  * A {@link RunEntry} as JSON, under the rules of {@link StoredManifest}. Its file's name has the job and the state.
  *
  * @param revision see {@link Manifest#REVISION}
+ * @param mode null in an entry of 0.4, as are the partition and the tables. Its digests of the plan are ignored.
  */
 record StoredRunEntry(
         int revision,
-        int sequence,
         String id,
-        String identity,
-        String shape,
-        String outline,
-        String inputs,
-        RunSources sources,
+        String partition,
+        WriteKind.Mode mode,
+        String tables,
         List<String> files,
-        List<String> replaced,
-        String witness,
-        boolean refill) {
+        List<String> replaced) {
     private static final ObjectMapper JSON =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
     static byte[] toJson(RunEntry entry) throws IOException {
-        StatementKey key = entry.statement();
+        WriteKind kind = entry.kind().orElseThrow();
         return JSON.writeValueAsBytes(new StoredRunEntry(
                 Manifest.REVISION,
-                entry.sequence(),
-                key.id(),
-                key.identity(),
-                key.shape(),
-                key.outline(),
-                key.inputs(),
-                entry.sources(),
+                entry.name(),
+                kind.partition(),
+                kind.mode(),
+                kind.tables(),
                 entry.files(),
-                entry.replaced(),
-                entry.witness(),
-                entry.isRefill()));
+                entry.replaced()));
     }
 
     /** Empty if it is incomplete or damaged. */
@@ -58,23 +49,13 @@ record StoredRunEntry(
         }
     }
 
-    RunEntry live(String job, boolean isDone, boolean isCleared) {
-        StatementKey key = new StatementKey(id, identity, shape, outline, inputs);
-        return new RunEntry(
-                job,
-                sequence,
-                key,
-                Objects.requireNonNullElse(sources, RunSources.UNKNOWN),
-                files,
-                replaced,
-                witness,
-                refill,
-                isDone,
-                isCleared);
+    RunEntry live(String job, boolean isDone) {
+        Optional<WriteKind> kind = Optional.ofNullable(mode).map(any -> new WriteKind(partition, mode, tables));
+        return new RunEntry(job, id, kind, files, replaced, isDone);
     }
 
     private boolean isWhole() {
-        return Stream.of(id, identity, shape, outline, inputs, files, replaced, witness)
-                .allMatch(Objects::nonNull);
+        return Stream.of(id, files, replaced).allMatch(Objects::nonNull)
+                && (mode == null || (partition != null && tables != null));
     }
 }

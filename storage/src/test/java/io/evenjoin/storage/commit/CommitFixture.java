@@ -35,15 +35,6 @@ record CommitFixture(Configuration hadoop, Path root) {
         return new JobDescription(input, input, Map.of("how", word));
     }
 
-    static Statement.Digest digest(String statement, Statement.Reads reads) {
-        return new Statement.Digest(statement, "inputs", statement, reads);
-    }
-
-    /** That of one statement, with different values of a constant. */
-    static Statement.Digest digestWithConstant(String value) {
-        return new Statement.Digest("shape", value, "inputs", value, Statement.Reads.FILES);
-    }
-
     static JoinReport report(long rows) {
         List<WorkerLoad> workers = List.of(new WorkerLoad("0", "host", true, 2, rows, 16, 32));
         return new JoinReport(

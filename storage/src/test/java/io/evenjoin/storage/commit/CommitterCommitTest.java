@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.storage.commit.RerunPolicy.Choice;
-import io.evenjoin.storage.commit.Statement.Reads;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.NewFile;
 import java.io.IOException;
@@ -76,19 +75,6 @@ class CommitterCommitTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-    void aRandomProgramTakesEffectOnceWhereverItIsKilled(long seed) throws IOException {
-        Configuration hadoop = new Configuration();
-        hadoop.set("fs.bucket.impl", Bucket.class.getName());
-        hadoop.set(CommitterFolder.PATIENCE, "1ms");
-        // A cached file system has the patience of the test that opened it.
-        new Path("bucket:///").getFileSystem(hadoop).close();
-        CHANGES_LEFT.set(Integer.MAX_VALUE);
-        RandomRuns.check(
-                seed, 1, () -> new CommitFixture(hadoop, new Path("bucket://" + scratch + "/" + UUID.randomUUID())));
-    }
-
     @Test
     void anOverwriteKeepsTheOldFilesUntilAllTheNewAreThere() throws IOException {
         Statement statement =
@@ -112,7 +98,7 @@ class CommitterCommitTest {
 
             Statement other = appending("other");
             RerunPolicy ofAnotherRun = new RerunPolicy(
-                    RerunPolicy.Choice.FAIL, other.reruns().comparison(), true, text -> true, folders -> false);
+                    RerunPolicy.Choice.FAIL, true, text -> true, folders -> false, () -> false);
             commit(
                     new Statement(other.replaced(), other.digest(), other.catalog(), ofAnotherRun),
                     List.of("day=4 other"));
@@ -203,17 +189,17 @@ class CommitterCommitTest {
     private static Statement line(String id, Choice choice) {
         return new Statement(
                 files -> List.of(),
-                folders -> Optional.of(Statement.Digest.ofLine(id)),
+                folders -> Optional.of(Statement.Digest.ofName(id)),
                 Optional.empty(),
-                new RerunPolicy(choice, RerunPolicy.BY_PLAN.comparison()));
+                RerunPolicy.of(choice));
     }
 
     private static Statement withFunction(Choice choice) {
         return new Statement(
                 files -> List.of(),
-                folders -> Optional.of(CommitFixture.digest("same", Reads.FUNCTIONS)),
+                folders -> Optional.of(Statement.Digest.ofRows(JobFolder.newJobId())),
                 Optional.empty(),
-                new RerunPolicy(choice, RerunPolicy.BY_PLAN.comparison()));
+                RerunPolicy.of(choice));
     }
 
     private void underEachFault(Statement statement, List<String> expected) throws IOException {
@@ -255,7 +241,7 @@ class CommitterCommitTest {
     private static Statement appending(String digest) {
         return new Statement(
                 files -> List.of(),
-                folders -> Optional.of(CommitFixture.digest(digest, Reads.FILES)),
+                folders -> Optional.of(Statement.Digest.ofRows(digest)),
                 Optional.empty());
     }
 

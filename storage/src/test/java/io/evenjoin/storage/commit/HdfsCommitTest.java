@@ -1,5 +1,6 @@
 package io.evenjoin.storage.commit;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.evenjoin.storage.commit.IfExists.KEEP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,9 +69,9 @@ class HdfsCommitTest extends CommitContract {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {7, 8})
-    void aRandomProgramTakesEffectOnceWhereverItIsKilled(long seed) throws IOException {
-        RandomRuns.check(seed, 12, this::newFixture);
+    @CsvSource({"APPEND, ANOTHER_LOAD", "DYNAMIC, MORE_KILLS", "WHOLE, IT_WAKES"})
+    void aWriteUnderARunIdTakesEffectOnceWhereverItIsKilled(KilledRuns.Kind kind, KilledRuns.Meanwhile meanwhile) throws IOException {
+        KilledRuns.check(kind, true, meanwhile, 5, this::newFixture);
     }
 
     @Test

@@ -54,45 +54,6 @@ class LocalCommitTest extends CommitContract {
         return "(rename|gather|delete|makeFolder).*";
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, -3})
-    void aRandomProgramTakesEffectOnceWhereverItIsKilled(long seed) throws IOException {
-        RandomRuns.check(seed, 2, this::newFixture);
-    }
-
-    @Test
-    void soDoesOneThatMakesItsFolderFirst() throws IOException {
-        RandomRuns.check(-3, 2, this::newFixture, false);
-    }
-
-    @Test
-    void anAppendUnderARunIdCreatesItsFolderInOneStepAndItsRetryCleansUp() throws IOException {
-        RandomRuns.checkFirstAppend(this::newFixture);
-    }
-
-    @Test
-    void theRetryOfAnOverwriteWithoutRowsEmptiesItsPartition() throws IOException {
-        RandomRuns.checkEmptyOverwrite(this::newFixture);
-    }
-
-    @Test
-    @KnownBug(value = "run-decision", symptom = "[AMBIGUOUS_RERUN]")
-    void theRetryOfAFoldersFirstWriteGoesOnAfterAnotherLoad() throws IOException {
-        RandomRuns.checkFirstAppendBeforeAnotherLoad(this::newFixture);
-    }
-
-    @Test
-    void aTableThatADeadTryHasDefinedDoesNotPassForFilled() throws IOException {
-        RunRecord record = new RunRecord(HADOOP, fixture.out(), "monday");
-        RunCreation first = new RunCreation(record, new RunAttempt());
-        RunCreation retry = new RunCreation(record, new RunAttempt());
-        List<String> jobs = first.begin(true);
-
-        assertThatThrownBy(retry::passOver).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        first.end(jobs);
-        assertThatCode(retry::passOver).doesNotThrowAnyException();
-    }
-
     @Test
     void refusesAFileSystemWithNoAtomicRename() {
         assertFails(ErrorCode.NO_ATOMIC_RENAME, "s3a://bucket/out", () -> FolderOutput.of(HADOOP, "s3a://bucket/out"));

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.evenjoin.core.KnownBug;
 import io.evenjoin.storage.commit.PausingBucket.Hook;
 import io.evenjoin.storage.commit.PausingBucket.Pause;
-import io.evenjoin.storage.commit.Statement.Reads;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -155,14 +154,13 @@ class ObjectStoreRaceTest {
         assertThat(visible()).isEqualTo(hasFirstWon ? SLOW : FAST);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void twoWritesThatCreateOneFolderOrShareARunIdNeverBothAddTheirRows(boolean haveRunId) throws IOException {
+    @Test
+    void twoWritesThatCreateOneFolderNeverBothAddTheirRows() throws IOException {
         for (int request = 0; ; request++) {
             useANewFolder();
             List<List<String>> committed = new ArrayList<>();
-            Pause pause = new Pause(request, held -> addOnce(CALM, haveRunId, FAST, committed));
-            addOnce(pause, haveRunId, SLOW, committed);
+            Pause pause = new Pause(request, held -> addOnce(CALM, FAST, committed));
+            addOnce(pause, SLOW, committed);
             if (!pause.happened()) {
                 break;
             }
@@ -540,26 +538,18 @@ class ObjectStoreRaceTest {
         assertThat(out.resolve("_SUCCESS")).exists();
     }
 
-    private void addOnce(Hook hook, boolean hasRunId, List<String> rows, List<List<String>> committed) {
+    private void addOnce(Hook hook, List<String> rows, List<List<String>> committed) {
         Configuration hadoop = client(hook);
         hadoop.set(CommitterFolder.PATIENCE, "1ms");
-        RunWrite run = new RunWrite(
-                new RunRecord(hadoop, PausingBucket.path(out), "monday"),
-                new RunAttempt(),
-                new StatementKey("same", "same", "same", "same", ""),
-                new RunWrite.Effect(
-                        true, files -> List.of(), () -> false, "", Optional.empty(), RerunPolicy.Choice.FAIL));
         Statement statement = new Statement(
                 files -> List.of(),
-                folders -> Optional.of(Statement.Digest.ofLine("same")),
-                hasRunId ? Optional.of(files -> Failable.run(() -> run.finish(files))) : Optional.empty());
-        Output output = new CommitterOutput(hadoop, PausingBucket.path(out), statement, "", !hasRunId);
+                folders -> Optional.of(Statement.Digest.ofName("same")),
+                 Optional.empty());
+        Output output = new CommitterOutput(hadoop, PausingBucket.path(out), statement, "", true);
         Throwable unused = catchThrowable(() -> {
-            if (!hasRunId || run.decide().isEmpty()) {
-                commit(hasRunId ? run.recording(output) : output, "any", KEEP, rows);
-                committed.add(rows);
-            }
-        });
+            commit(output, "any", KEEP, rows);
+committed.add(rows);
+});
     }
 
     private void overwrite(Hook hook, String folder, List<String> contents) throws IOException {
@@ -567,7 +557,7 @@ class ObjectStoreRaceTest {
     }
 
     private void append(Hook hook, List<String> contents) throws IOException {
-        Statement.Digest digest = CommitFixture.digest("rows" + contents.size(), Reads.FILES);
+        Statement.Digest digest = Statement.Digest.ofRows("rows" + contents.size());
         write(hook, new Statement(files -> List.of(), folders -> Optional.of(digest), Optional.empty()), contents);
     }
 
@@ -590,7 +580,7 @@ class ObjectStoreRaceTest {
     }
 
     private void appendDay(Hook hook, String day, List<String> contents) throws IOException {
-        Statement.Digest digest = CommitFixture.digestWithConstant(day);
+        Statement.Digest digest = Statement.Digest.ofRows(day);
         write(hook, new Statement(files -> List.of(), folders -> Optional.of(digest), Optional.empty()), contents);
     }
 

@@ -11,7 +11,6 @@ import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.FaultInjector.Fault;
-import io.evenjoin.storage.commit.Statement.Reads;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -261,7 +260,7 @@ abstract class PartitionContract extends CommitFaultContract {
     void aRerunThatIsNotRepeatableCompletesAnInterruptedAppend() throws IOException {
         Statement statement = new Statement(
                 files -> List.of(),
-                folders -> Optional.of(CommitFixture.digest(NEW.toString(), Reads.CHANCE)),
+                folders -> Optional.of(Statement.Digest.ofRows(NEW.toString())),
                 Optional.empty());
         for (int call = 0; ; call += callsBetweenCrashesOfARerun()) {
             CommitFixture fixture = fixtureWithOld();
@@ -495,7 +494,7 @@ abstract class PartitionContract extends CommitFaultContract {
         CommitFixture fixture = fixtureWithInterrupted(statement);
 
         Statement other = replacingWritten(Optional.of("other"), Optional.empty());
-        assertThat(rerun(inPlace(fixture, FaultInjector.none(), other))).isEmpty();
+        assertThatThrownBy(() -> rerun(inPlace(fixture, FaultInjector.none(), other))).hasMessageContaining("[AMBIGUOUS_RERUN]");
         appendCalmly(fixture, List.of("day=2/at=9%3A00 young"));
         assertThatThrownBy(() -> rerun(inPlace(fixture, FaultInjector.none(), statement)))
                 .hasMessageContaining("[AMBIGUOUS_RERUN]");
@@ -515,7 +514,7 @@ abstract class PartitionContract extends CommitFaultContract {
         AtomicInteger calls = new AtomicInteger();
         Statement statement = new Statement(
                 files -> List.of(),
-                folders -> Optional.of(CommitFixture.digest("append", Reads.FILES)),
+                folders -> Optional.of(Statement.Digest.ofRows("append")),
                 Optional.of(files -> {
                     if (calls.incrementAndGet() == 1) {
                         throw new IllegalStateException("The metastore is down");
@@ -665,7 +664,7 @@ abstract class PartitionContract extends CommitFaultContract {
         assertThat(catchThrowable(() -> appendCalmly(fixture, contents))).hasMessageContaining("[AMBIGUOUS_RERUN]");
         Statement plain = appending(contents);
         RerunPolicy ofAnotherRun = new RerunPolicy(
-                RerunPolicy.Choice.FAIL, plain.reruns().comparison(), true, text -> true, folders -> false);
+                RerunPolicy.Choice.FAIL, true, text -> true, folders -> false, () -> false);
         Statement statement = new Statement(plain.replaced(), plain.digest(), plain.catalog(), ofAnotherRun);
         commit(inPlace(fixture, FaultInjector.none(), statement), KEEP, contents);
     }
@@ -673,15 +672,16 @@ abstract class PartitionContract extends CommitFaultContract {
     static Statement appending(List<String> contents) {
         return new Statement(
                 files -> List.of(),
-                folders -> Optional.of(CommitFixture.digest(contents.toString(), Reads.FILES)),
+                folders -> Optional.of(Statement.Digest.ofRows(contents.toString())),
                 Optional.empty());
     }
 
     static Statement replacingWritten(Optional<String> digest, Optional<Consumer<List<DataFile>>> catalog) {
         return new Statement(
                 files -> files.stream().map(DataFile::folder).distinct().toList(),
-                folders -> digest.map(text -> CommitFixture.digest(text, Reads.FILES)),
-                catalog);
+                folders -> digest.map(Statement.Digest::ofRows),
+                catalog,
+                new RerunPolicy(RerunPolicy.Choice.FAIL, false, text -> false, folders -> false, () -> false));
     }
 
     static InPlaceOutput inPlace(CommitFixture fixture, FaultInjector injector, Statement statement) {

@@ -251,9 +251,9 @@ class SharedFolderTest {
             throws IOException {
         Statement statement = new Statement(
                 files -> replaced,
-                folders -> Optional.of(CommitFixture.digest("statement", Statement.Reads.FILES)),
+                folders -> Optional.of(Statement.Digest.ofRows("statement")),
                 Optional.of(catalog),
-                new RerunPolicy(choice, RerunPolicy.BY_PLAN.comparison()));
+                RerunPolicy.of(choice));
         WriteProtectionTest.commit(InPlaceOutput.of(impatient(), fixture.out().toString(), statement)
                 .withCatalog("t"));
     }

@@ -1,5 +1,6 @@
 package io.evenjoin.storage.commit;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -103,49 +104,24 @@ class StoredFormatTest {
 
     @Test
     void anEntryOfARun() throws IOException {
-        StatementKey key = new StatementKey("n", "d", "s", "o", "i");
-        RunEntry entry = new RunEntry(
-                "job",
-                7,
-                key,
-                new RunSources(9, List.of("/in")),
-                List.of("day=1/f"),
-                List.of("day=1"),
-                "8 old",
-                true,
-                true,
-                false);
+        WriteKind kind = new WriteKind("day=1", WriteKind.Mode.REPLACE, "t");
+        RunEntry entry = new RunEntry("job", "n", Optional.of(kind), List.of("day=1/f"), List.of("day=1"), true);
         String json = """
-                {"revision": %d, "sequence": 7, "id": "n", "identity": "d", "shape": "s", "outline": "o", "inputs": "i",
-                 "sources": {"millis": 9, "folders": ["/in"]},
-                 "files": ["day=1/f"], "replaced": ["day=1"], "witness": "8 old", "refill": true}
+                {"revision": %d, "id": "n", "partition": "day=1", "mode": "REPLACE", "tables": "t",
+                 "files": ["day=1/f"], "replaced": ["day=1"]}
                 """.formatted(Manifest.REVISION);
 
         assertThat(new String(StoredRunEntry.toJson(entry), UTF_8)).isEqualToIgnoringWhitespace(json);
-        assertThat(StoredRunEntry.parse(json.getBytes(UTF_8)).orElseThrow().live("job", true, false))
+        assertThat(StoredRunEntry.parse(json.getBytes(UTF_8)).orElseThrow().live("job", true))
                 .isEqualTo(entry);
     }
 
     @Test
-    void aCommandOfARun() throws IOException {
-        CommandNote note = new CommandNote(
-                "a", "s", true, new RunSources(9, List.of("/in")), true, false, "p", List.of("day=1"), Set.of("f"));
-        String json = """
-                {"attempt": "a", "statement": "s", "hasId": true, "sources": {"millis": 9, "folders": ["/in"]},
-                 "removes": true, "removesOthers": false, "position": "p", "replaced": ["day=1"], "files": ["f"]}
-                """;
-
-        assertThat(new String(note.toJson(), UTF_8)).isEqualToIgnoringWhitespace(json);
-        assertThat(CommandNote.parse(json.getBytes(UTF_8))).contains(note);
-        assertThat(CommandNote.parse(json.substring(0, 40).getBytes(UTF_8))).isEmpty();
-    }
-
-    @Test
     void theMovesOfACommit() throws IOException {
-        Moves moves = new Moves("t", "s", "f", "i", "d", List.of("day=1"), "c", "db.t");
+        Moves moves = new Moves("t", "d", List.of("day=1"), "c", "db.t");
 
         assertThat(new String(moves.toJson(), UTF_8)).isEqualToIgnoringWhitespace("""
-                {"statement": "t", "shape": "s", "form": "f", "inputs": "i", "identity": "d", "replaced": ["day=1"],
+                {"statement": "t", "shape": "", "form": "", "inputs": "", "identity": "d", "replaced": ["day=1"],
                  "replacedContent": "c", "table": "db.t"}
                 """);
     }
