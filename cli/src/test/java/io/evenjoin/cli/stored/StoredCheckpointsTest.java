@@ -65,8 +65,8 @@ class StoredCheckpointsTest {
 
         batch("interrupted", text -> text).succeeded();
 
-assertThat(stored.totals("interrupted/log/day=*")).isEqualTo("102 4948");
-}
+        assertThat(stored.totals("interrupted/log/day=*")).isEqualTo("102 4948");
+    }
 
     @EachRelease
     void anAppendThatHadChangedNothingRunsAgain(String release) throws Exception {

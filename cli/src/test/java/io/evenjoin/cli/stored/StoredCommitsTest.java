@@ -1,7 +1,5 @@
 package io.evenjoin.cli.stored;
 
-import org.junit.jupiter.api.Test;
-import org.apache.commons.io.FileUtils;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -11,12 +9,14 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.Uncheck;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -163,7 +163,8 @@ class StoredCommitsTest {
     @Test
     void aReceiptOf04StandsForARecordThatWasLeftBehind() throws Exception {
         open("0.4.0", "run_done/table", 102);
-        FileUtils.deleteDirectory(StoredFiles.ROOT.resolve("run_done/.table.evenjoin-runs").toFile());
+        FileUtils.deleteDirectory(
+                StoredFiles.ROOT.resolve("run_done/.table.evenjoin-runs").toFile());
         spark.conf().set("spark.evenjoin.runId", "night");
 
         spark.sql("INSERT INTO run_done" + ROWS);
@@ -176,8 +177,10 @@ class StoredCommitsTest {
         open("0.4.0", "run_twice/table", 200);
         spark.conf().set("spark.evenjoin.runId", "night");
 
-        assertThatThrownBy(() -> spark.sql("INSERT INTO run_twice" + ROWS)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "Finish that run");
-        assertThatThrownBy(() -> spark.table("l").write().mode("overwrite").parquet(StoredFiles.ROOT + "/run_command/table"))
+        assertThatThrownBy(() -> spark.sql("INSERT INTO run_twice" + ROWS))
+                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "Finish that run");
+        assertThatThrownBy(() ->
+                        spark.table("l").write().mode("overwrite").parquet(StoredFiles.ROOT + "/run_command/table"))
                 .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "Finish that run");
 
         assertThat(stored.select("count(*)", "run_twice/table/day=*")).isEqualTo("200");

@@ -47,9 +47,11 @@ class RerunFuzzTest {
                 Option<String> digest = digest(sessions.planned(query));
 
                 assertThat(digest).as(query).isEqualTo(digest(sessions.planned(query)));
-                assertThat(digest.isDefined() || query.contains("parse_int")).as(query).isTrue();
-String same = digest.isDefined() ? queries.putIfAbsent(digest, query) : null;
-if (same != null) {
+                assertThat(digest.isDefined() || query.contains("parse_int"))
+                        .as(query)
+                        .isTrue();
+                String same = digest.isDefined() ? queries.putIfAbsent(digest, query) : null;
+                if (same != null) {
                     assertThat(sessions.ofStock(query).lines())
                             .as(query)
                             .isEqualTo(sessions.ofStock(same).lines());
@@ -68,6 +70,7 @@ if (same != null) {
                 query.queryExecution().optimizedPlan(),
                 Option.apply(query.queryExecution().analyzed()),
                 Expressions.seq(List.of()),
-                file -> false, true);
+                file -> false,
+                true);
     }
 }

@@ -235,7 +235,7 @@ class CommittedInsertTest {
                     .partitionBy("day")
                     .parquet(out);
             run.conf().set(Setting.RUN_ID.key(), "monday-2");
-run.sql(JOIN).write().mode("append").partitionBy("day").parquet(out);
+            run.sql(JOIN).write().mode("append").partitionBy("day").parquet(out);
         }
         assertThat(spark.read().parquet(out).count()).isEqualTo(4000);
     }

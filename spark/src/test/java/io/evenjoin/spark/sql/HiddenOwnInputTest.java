@@ -5,7 +5,6 @@ import static org.apache.spark.sql.functions.lit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -309,7 +308,7 @@ class HiddenOwnInputTest {
         interrupt(input);
 
         assertThatThrownBy(() -> addOne(input)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "complete");
+        spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "complete");
         addOne(input);
 
         assertThat(counts()).isEqualTo("[[1,40]]");

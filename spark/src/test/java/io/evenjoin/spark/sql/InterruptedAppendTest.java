@@ -1,20 +1,16 @@
 package io.evenjoin.spark.sql;
 
 import static io.evenjoin.spark.sql.TestSessions.sorted;
-import static org.apache.spark.sql.functions.desc;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -98,7 +94,6 @@ class InterruptedAppendTest {
     @ValueSource(
             strings = {
                 "rand() c, day FROM l JOIN r USING (k)",
-                
                 "c, day FROM l JOIN r USING (k) LEFT JOIN (VALUES (0, 'x'), (1, NULL)) t(day, c) USING (day)",
                 "c, day FROM (SELECT *, monotonically_increasing_id() c FROM l) JOIN r USING (k)"
             })
@@ -132,7 +127,8 @@ class InterruptedAppendTest {
 
         asksAndThen(answer, query.replace("RUN", "2"));
 
-        assertThat(table().count()).isEqualTo(sessions.sparksRows(JOIN).size() + (answer.equals("keep") ? seen.size() : 0));
+        assertThat(table().count())
+                .isEqualTo(sessions.sparksRows(JOIN).size() + (answer.equals("keep") ? seen.size() : 0));
         assertThat(Set.copyOf(sorted(table())).containsAll(seen)).isEqualTo(!rest.contains("RUN"));
         assertThat(out().toFile().list()).noneMatch(name -> name.contains("evenjoin"));
     }

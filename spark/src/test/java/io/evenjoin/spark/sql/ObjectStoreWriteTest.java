@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.lang3.Validate;
 import org.apache.commons.lang3.exception.ExceptionUtils;
-import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
@@ -220,7 +219,8 @@ class ObjectStoreWriteTest {
         assertThatThrownBy(() -> spark.sql("SELECT a" + FROM).write().mode(mode).parquet(out.toString()))
                 .hasMessageContainingAll("[UNSUPPORTED_WRITE]", "local disk or HDFS");
 
-        assertThat(out.getFileSystem(spark.sessionState().newHadoopConf()).exists(out)).isFalse();
+        assertThat(out.getFileSystem(spark.sessionState().newHadoopConf()).exists(out))
+                .isFalse();
     }
 
     /** The files and the record are those of an overwrite that has died before it deleted the old files. */

@@ -1,8 +1,6 @@
 package io.evenjoin.spark.sql;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -10,35 +8,27 @@ import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.Validate;
-import org.apache.hadoop.fs.FileUtil;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Observation;
 import org.apache.spark.sql.Row;
-import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
-import org.apache.spark.sql.types.StructType;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -76,7 +66,7 @@ class RetriedJobTest {
     @Test
     void rowsThatAnotherRunHasTruncatedDoNotComeBack() {
         run("monday", CREATE, "INSERT INTO $t" + ROWS);
- run("", "TRUNCATE TABLE $t");
+        run("", "TRUNCATE TABLE $t");
 
         assertAsks("INSERT INTO $t" + ROWS);
     }
@@ -106,10 +96,7 @@ class RetriedJobTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {
-                "INSERT OVERWRITE $t PARTITION (day = %d)" + ROWS,
-                "INSERT INTO $t PARTITION (day = %d)" + ROWS
-            })
+            strings = {"INSERT OVERWRITE $t PARTITION (day = %d)" + ROWS, "INSERT INTO $t PARTITION (day = %d)" + ROWS})
     void aRetryMayFillOnlyTheMissingDays(String insert) {
         run("monday", BY_DAY, DYNAMIC, insert.formatted(0));
 
@@ -295,11 +282,12 @@ class RetriedJobTest {
     void theThreadsOfOneSessionDoNotStopEachOther() {
         SparkSession spark = session("monday");
         run(spark, BY_DAY);
-ExecutorService threads = Executors.newFixedThreadPool(8);
+        ExecutorService threads = Executors.newFixedThreadPool(8);
         try {
             CompletableFuture.allOf(IntStream.range(0, 24)
                             .mapToObj(day -> CompletableFuture.runAsync(
-                                    () -> run(spark, "INSERT OVERWRITE $t PARTITION (day = " + day + ") VALUES (1, 1)"), threads))
+                                    () -> run(spark, "INSERT OVERWRITE $t PARTITION (day = " + day + ") VALUES (1, 1)"),
+                                    threads))
                             .toArray(CompletableFuture<?>[]::new))
                     .join();
         } finally {
@@ -357,8 +345,18 @@ ExecutorService threads = Executors.newFixedThreadPool(8);
 
     @Test
     void statementsThatChangeNoRowRunUnderAnId() {
-        run("monday", BY_DAY, "ALTER TABLE $t ADD PARTITION (day = 1)", "CREATE VIEW $t_view AS TABLE $t", "DROP VIEW $t_view");
-        run("monday", "CREATE TEMP VIEW v AS" + ROWS, "CACHE TABLE v", "INSERT INTO $t SELECT *, 1 FROM v", "DROP VIEW v");
+        run(
+                "monday",
+                BY_DAY,
+                "ALTER TABLE $t ADD PARTITION (day = 1)",
+                "CREATE VIEW $t_view AS TABLE $t",
+                "DROP VIEW $t_view");
+        run(
+                "monday",
+                "CREATE TEMP VIEW v AS" + ROWS,
+                "CACHE TABLE v",
+                "INSERT INTO $t SELECT *, 1 FROM v",
+                "DROP VIEW v");
         run("monday", "MSCK REPAIR TABLE $t", "ANALYZE TABLE $t COMPUTE STATISTICS", "REFRESH TABLE $t");
 
         assertThat(total()).isEqualTo(100);
@@ -412,7 +410,8 @@ ExecutorService threads = Executors.newFixedThreadPool(8);
     void eachMicroBatchIsAWriteOfItsOwn() throws Exception {
         session("").range(0, 6, 1, 3).write().parquet(folder + "/in");
         String out = folder + "/t";
-        VoidFunction2<Dataset<Row>, Long> sink = (rows, batch) -> rows.write().mode("append").parquet(out);
+        VoidFunction2<Dataset<Row>, Long> sink =
+                (rows, batch) -> rows.write().mode("append").parquet(out);
 
         session("monday")
                 .readStream()

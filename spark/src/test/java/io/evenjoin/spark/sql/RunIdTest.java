@@ -12,9 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.spark.api.java.JavaSparkContext;
-import org.apache.spark.api.java.function.FilterFunction;
-import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -78,7 +75,7 @@ class RunIdTest {
     void aSessionDoesNotApplyAnOverwriteTwiceWhoseRowsItHasReadElsewhere() {
         write("sunday", "SELECT 5L AS a, 1L AS b, 1 AS day", "overwrite");
         SparkSession spark = session("monday");
-Function<SparkSession, Dataset<Row>> raised = reader -> {
+        Function<SparkSession, Dataset<Row>> raised = reader -> {
             Dataset<Row> old = reader.read().parquet(out.toString());
             return spark.createDataFrame(old.collectAsList(), old.schema())
                     .join(spark.table("r"), "b")
@@ -149,11 +146,11 @@ Function<SparkSession, Dataset<Row>> raised = reader -> {
     @ValueSource(strings = {"parquet", "json"})
     void anAppendWithoutAJoinTakesEffectOnce(String format) {
         SparkSession spark = session("sunday");
-String table = "plain_" + format;
+        String table = "plain_" + format;
         spark.sql("CREATE TABLE " + table + " USING " + format + " PARTITIONED BY (day) AS SELECT a, 7L AS day FROM l");
         for (String id : List.of("monday", "monday", "tuesday")) {
             session(id).sql("WITH s AS (SELECT a, day FROM l) INSERT INTO " + table + " SELECT * FROM s");
-session(id + "-2").sql("INSERT INTO " + table + " PARTITION (day = 9) VALUES (1)");
+            session(id + "-2").sql("INSERT INTO " + table + " PARTITION (day = 9) VALUES (1)");
         }
 
         assertThat(session("").table(table).count()).isEqualTo(3 * 2000 + 2);
@@ -233,13 +230,13 @@ session(id + "-2").sql("INSERT INTO " + table + " PARTITION (day = 9) VALUES (1)
         write("monday", raised, "overwrite");
 
         List<Path> committed = files();
-write("monday", raised, "overwrite");
+        write("monday", raised, "overwrite");
 
-assertThat(files()).isEqualTo(committed);
+        assertThat(files()).isEqualTo(committed);
     }
 
     @Test
-void anOverwriteOfItsOwnRowsIsNotAppliedAgainAfterALaterAppend() throws IOException {
+    void anOverwriteOfItsOwnRowsIsNotAppliedAgainAfterALaterAppend() throws IOException {
         write("sunday", JOIN, "overwrite");
         Function<SparkSession, Dataset<Row>> raised = spark -> spark.read()
                 .parquet(out.toString())

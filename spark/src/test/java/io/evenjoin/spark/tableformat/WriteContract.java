@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.spark.sql.functions.expr;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.SparkLine;
@@ -25,7 +23,6 @@ import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,7 +78,15 @@ abstract class WriteContract extends CommitContract {
 
         for (String statement : List.of(
                 "INSERT INTO $t SELECT a " + JOIN,
-                "INSERT OVERWRITE $t SELECT 6", "CREATE TABLE $t_new $using AS SELECT 6 AS a", "REPLACE TABLE $t $using AS SELECT 6 AS a", "REPLACE TABLE $t (a LONG) $using", "DELETE FROM $t", "DELETE FROM $t WHERE a % 2 = 1", "DROP TABLE $t", "UPDATE $t SET a = a + 1", "MERGE INTO $t USING r ON false WHEN NOT MATCHED THEN INSERT (a) VALUES (b)")) {
+                "INSERT OVERWRITE $t SELECT 6",
+                "CREATE TABLE $t_new $using AS SELECT 6 AS a",
+                "REPLACE TABLE $t $using AS SELECT 6 AS a",
+                "REPLACE TABLE $t (a LONG) $using",
+                "DELETE FROM $t",
+                "DELETE FROM $t WHERE a % 2 = 1",
+                "DROP TABLE $t",
+                "UPDATE $t SET a = a + 1",
+                "MERGE INTO $t USING r ON false WHEN NOT MATCHED THEN INSERT (a) VALUES (b)")) {
             assertThatThrownBy(() -> retried.sql(table.text(statement)), "%s", statement)
                     .hasMessageContaining("[UNSUPPORTED_WRITE]");
         }

@@ -1,7 +1,7 @@
 package io.evenjoin.storage.commit;
 
-import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.RerunPolicy.Choice;
 import io.evenjoin.storage.parquet.DataFile;
 import java.util.List;
@@ -59,8 +59,9 @@ public record CommandRun(Configuration hadoop, String out, Choice choice) {
                                 .map(DataFile::name)
                                 .toList()
                                 .equals(files))
-                        .filter(result -> choice == Choice.COMPLETE || job.differenceFrom(result.job()).isEmpty())
-.map(result -> new Committed(result, true))
+                        .filter(result -> choice == Choice.COMPLETE
+                                || job.differenceFrom(result.job()).isEmpty())
+                        .map(result -> new Committed(result, true))
                         .orElseThrow(() -> record.ambiguous(
                                 "and the folder does not hold this command's result",
                                 "Leave the command out. To replace what is there now, give it a run id of its own.")));

@@ -115,7 +115,8 @@ public record CommitterOutput(
                     records.isEmpty() ? Optional.empty() : statement.digest().apply(List.of());
             for (FileStatus record : own.isPresent() ? records : List.<FileStatus>of()) {
                 String text = CommitterAppend.textOf(record);
-                if (own.get().hasText(text) || (statement.reruns().mayRepeatAppend(text) && !folder().awaitEnd(record))) {
+                if (own.get().hasText(text)
+                        || (statement.reruns().mayRepeatAppend(text) && !folder().awaitEnd(record))) {
                     return true;
                 }
             }

@@ -113,7 +113,9 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
 
     Committed publishStaged(Manifest manifest, List<DataFile> files, Consumer<CommitStep> steps) throws IOException {
         Moves moves = prepare(files);
-        Map<InterruptedRun, Choice> earlier = moves.replacesPartitions() ? Map.of() : judgeInterrupted(output, statement, new ConcurrentWriters(staged.folder()));
+        Map<InterruptedRun, Choice> earlier = moves.replacesPartitions()
+                ? Map.of()
+                : judgeInterrupted(output, statement, new ConcurrentWriters(staged.folder()));
         // Record the moves before reporting CHECKED. A caller may check its lock at that step, and any later holder
         // of the lock will then see them.
         while (!beginAlone(moves, files)) {
@@ -172,7 +174,8 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
      * Decides what to do about each interrupted run that may be of the statement, and throws if the user must choose. Changes
      * nothing. If completing one run makes this one needless, only that run is returned.
      */
-    private static Map<InterruptedRun, Choice> judgeInterrupted(InPlaceOutput output, Statement statement, ConcurrentWriters writers) throws IOException {
+    private static Map<InterruptedRun, Choice> judgeInterrupted(
+            InPlaceOutput output, Statement statement, ConcurrentWriters writers) throws IOException {
         Map<InterruptedRun, Choice> actions = new LinkedHashMap<>();
         for (InterruptedRun run : InterruptedRun.of(statement, writers)) {
             Choice action = run.judge(statement.reruns(), output);
@@ -185,7 +188,8 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     }
 
     /** Carries out the actions. Returns the result of an earlier run if that was completed instead of this one. */
-    private static Optional<Committed> apply(InPlaceOutput output, Statement statement, Map<InterruptedRun, Choice> actions) throws IOException {
+    private static Optional<Committed> apply(
+            InPlaceOutput output, Statement statement, Map<InterruptedRun, Choice> actions) throws IOException {
         Optional<Committed> instead = Optional.empty();
         for (Map.Entry<InterruptedRun, Choice> entry : actions.entrySet()) {
             InterruptedRun run = entry.getKey();

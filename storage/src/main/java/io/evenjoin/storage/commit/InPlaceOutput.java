@@ -219,7 +219,7 @@ public final class InPlaceOutput implements Output {
                 List<DataFile> files = filesOf(dead);
                 List<String> folders =
                         files.stream().map(DataFile::folder).distinct().toList();
-                if ( !dead.stillStaged(files).isEmpty()
+                if (!dead.stillStaged(files).isEmpty()
                         && statement.reruns().mayRead().test(folders)) {
                     return Optional.of(Location.child(folder.path(), dead.manifestFile()));
                 }

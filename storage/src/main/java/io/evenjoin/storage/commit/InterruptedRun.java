@@ -73,13 +73,14 @@ record InterruptedRun(JobFolder folder, Moves moves, Manifest manifest, Digest o
     Choice judge(RerunPolicy policy, Object out) throws IOException {
         boolean isAppend = !moves.replacesPartitions();
         boolean isUnchanged = !isForeign && folder.isAsItWasLeft(moves, manifest);
-        Optional<String> doubt = isRecognised() && !isForeign ? change(isUnchanged) : Optional.of(Interrupted.UNRECOGNISED);
+        Optional<String> doubt =
+                isRecognised() && !isForeign ? change(isUnchanged) : Optional.of(Interrupted.UNRECOGNISED);
         if (doubt.isEmpty()) {
             return Choice.COMPLETE;
         }
         // A write with a name would count as done, although the other one is not known to be its own.
-boolean mayComplete = !isForeign && (isRecognised() || !own.isName());
-String list = isForeign && folder.store().exists(folder.result())
+        boolean mayComplete = !isForeign && (isRecognised() || !own.isName());
+        String list = isForeign && folder.store().exists(folder.result())
                 ? folder.result() + "/" + Manifest.FILE_NAME
                 : folder.manifestFile();
         return policy.settle(

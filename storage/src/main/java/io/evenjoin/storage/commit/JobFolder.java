@@ -360,7 +360,8 @@ record JobFolder(Store store, String out, String jobId, boolean nested) {
 
     /** Leaves a {@link VoidJob} if this fenced job has a run id, and its whole result is still staged. */
     private void noteIfVoid() throws IOException {
-        Optional<Manifest> staged = resultHasStayed() ? Manifest.ofCommitIn(store, fenced() + RESULT) : Optional.empty();
+        Optional<Manifest> staged =
+                resultHasStayed() ? Manifest.ofCommitIn(store, fenced() + RESULT) : Optional.empty();
         if (staged.isEmpty() || !staged.get().job().hasRunId()) {
             return;
         }

@@ -26,8 +26,13 @@ record Moves(String statement, String identity, List<String> replaced, String re
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
     static Moves of(Optional<Digest> digest, List<String> replaced, String table) {
-        return new Moves(digest.map(Digest::text).orElse(""), digest.map(Digest::identity).orElse(""), replaced, "", table);
-}
+        return new Moves(
+                digest.map(Digest::text).orElse(""),
+                digest.map(Digest::identity).orElse(""),
+                replaced,
+                "",
+                table);
+    }
 
     Moves replacing(String content) {
         return new Moves(statement, identity, replaced, content, table);

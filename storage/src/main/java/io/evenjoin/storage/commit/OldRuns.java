@@ -46,7 +46,8 @@ record OldRuns(RunRecord record, RunTarget target, Optional<String> shape) {
                         .ifPresent(files -> found.add(of03(name.substring(RECEIPT_OF_03.length()), files, List.of())));
             }
         }
-        Optional<Manifest> whole = shape.isEmpty() ? Optional.empty() : target.output().manifest();
+        Optional<Manifest> whole =
+                shape.isEmpty() ? Optional.empty() : target.output().manifest();
         for (Manifest result : whole.filter(old -> old.revision() <= 2).stream().toList()) {
             String name = result.options().getOrDefault(JobDescription.RUN_ID, "");
             if (isOfThisRun(name)) {

@@ -20,8 +20,8 @@ record OverwriteRecord(List<String> lines) {
     private static final String STATEMENT = "#statement ";
 
     static OverwriteRecord of(List<String> paths, long rank, Optional<Digest> digest) {
-        Stream<String> notes = Stream.concat(
-                Stream.of(RANK + rank), digest.stream().map(own -> STATEMENT + own.identity()));
+        Stream<String> notes =
+                Stream.concat(Stream.of(RANK + rank), digest.stream().map(own -> STATEMENT + own.identity()));
         return new OverwriteRecord(Stream.concat(paths.stream(), notes).toList());
     }
 
@@ -39,9 +39,7 @@ record OverwriteRecord(List<String> lines) {
 
     /** Whether it is a statement's, and nothing proves that this one gives the same values. */
     boolean mayDifferInValuesFrom(Digest own) {
-        return after(STATEMENT)
-                .filter(identity -> !own.hasIdentity(identity))
-                .isPresent();
+        return after(STATEMENT).filter(identity -> !own.hasIdentity(identity)).isPresent();
     }
 
     private Optional<String> after(String prefix) {

@@ -1,10 +1,10 @@
 package io.evenjoin.storage.commit;
 
-import io.evenjoin.storage.store.Uninterrupted;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.store.Uninterrupted;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

@@ -67,13 +67,12 @@ public record RerunPolicy(
 
     /** Returns the user's choice if it is possible, and otherwise throws. */
     Choice settle(Interrupted run, Object out) {
-        boolean isPossible =
-                switch (choice) {
-                    case FAIL -> false;
-                    case COMPLETE -> run.canComplete();
-                    case REPLACE -> mayReplace(run);
-                    case KEEP -> true;
-                };
+        boolean isPossible = switch (choice) {
+            case FAIL -> false;
+            case COMPLETE -> run.canComplete();
+            case REPLACE -> mayReplace(run);
+            case KEEP -> true;
+        };
         if (isPossible) {
             return choice;
         }

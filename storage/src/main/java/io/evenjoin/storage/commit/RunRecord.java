@@ -48,7 +48,13 @@ record RunRecord(Configuration hadoop, String runId, Path root, Store parent, St
             Path root = Location.of(folder, hadoop).path();
             Path table = tableOf(root);
             String partition = root.toString().substring(table.toString().length());
-            return at(hadoop, runId, root, table.getParent(), "." + table.getName(), "_" + hash(partition + "//" + runId));
+            return at(
+                    hadoop,
+                    runId,
+                    root,
+                    table.getParent(),
+                    "." + table.getName(),
+                    "_" + hash(partition + "//" + runId));
         } catch (IOException e) {
             throw StorageFailure.opening(folder, e);
         }

@@ -26,8 +26,10 @@ record RunTarget(Configuration hadoop, Path root) {
         CommitterFolder folder = folder();
         return Concurrently.map(
                         entry.files(),
-                        name -> folder.files().exists(folder.pathOf(name)) ? Optional.<String>empty() : Optional.of(name))
-.stream()
+                        name -> folder.files().exists(folder.pathOf(name))
+                                ? Optional.<String>empty()
+                                : Optional.of(name))
+                .stream()
                 .flatMap(Optional::stream)
                 .findFirst();
     }

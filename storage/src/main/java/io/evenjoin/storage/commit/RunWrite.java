@@ -1,7 +1,5 @@
 package io.evenjoin.storage.commit;
 
-import org.slf4j.Logger;
-import org.apache.commons.lang3.function.FailableRunnable;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.RerunPolicy.Choice;
@@ -12,8 +10,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.commons.lang3.function.FailableRunnable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RunWrite {
     private static final Logger LOG = LoggerFactory.getLogger(RunWrite.class);
-private static final String PREFIX = "run";
+    private static final String PREFIX = "run";
 
     private final RunRecord record;
     private final RunTarget target;
@@ -171,7 +171,8 @@ private static final String PREFIX = "run";
     public void finish(List<DataFile> files) throws IOException {
         RunEntry own = entryFor(JobFolder.newJobId(), files);
         Optional<RunEntry> recorded = record.entries().stream()
-                .filter(entry -> entry.touches(kind.partition()) && entry.files().equals(own.files()))
+                .filter(entry ->
+                        entry.touches(kind.partition()) && entry.files().equals(own.files()))
                 .findFirst();
         if (recorded.isEmpty()) {
             record.add(own);
@@ -247,7 +248,7 @@ private static final String PREFIX = "run";
         }
         if (difference.isEmpty() || choice == Choice.COMPLETE) {
             LOG.warn("The run '{}' has already written to {}, so this write is skipped", record.runId(), this);
-return Optional.of(entry.files());
+            return Optional.of(entry.files());
         }
         if (choice != Choice.KEEP) {
             throw record.ambiguous(

@@ -1,7 +1,7 @@
 package io.evenjoin.storage.commit;
 
-import org.apache.commons.lang3.StringUtils;
 import java.util.List;
+import org.apache.commons.lang3.StringUtils;
 
 /**
  * {@link Moves} as JSON, under the rules of {@link StoredManifest}.
@@ -21,7 +21,9 @@ record StoredMoves(
     static StoredMoves of(Moves moves) {
         return new StoredMoves(
                 moves.statement(),
-                "", "", "",
+                "",
+                "",
+                "",
                 moves.identity(),
                 moves.replaced(),
                 moves.replacedContent(),
@@ -30,6 +32,11 @@ record StoredMoves(
 
     Moves live() {
         // Version 0.4 gave an overwrite with a function no identity, and its shape equals none.
-        return new Moves(statement, StringUtils.defaultString(StringUtils.firstNonEmpty(identity, shape)), replaced, replacedContent, table);
+        return new Moves(
+                statement,
+                StringUtils.defaultString(StringUtils.firstNonEmpty(identity, shape)),
+                replaced,
+                replacedContent,
+                table);
     }
 }

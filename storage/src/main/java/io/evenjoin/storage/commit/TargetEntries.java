@@ -41,7 +41,8 @@ record TargetEntries(RunRecord record, String partition, OldRuns old) {
                 target().force();
                 record.markDone(entry);
                 left.add(entry.done());
-            } else if (entry.isDone() || record.entries().stream().anyMatch(now -> now.job().equals(entry.job()))) {
+            } else if (entry.isDone()
+                    || record.entries().stream().anyMatch(now -> now.job().equals(entry.job()))) {
                 // Otherwise another retry has been quicker to use the proof.
                 left.add(entry);
             }
@@ -55,7 +56,8 @@ record TargetEntries(RunRecord record, String partition, OldRuns old) {
                 target().voidJobs().stream().filter(job -> job.isOfRun(name)).toList();
         List<RunEntry> entries = proofs.isEmpty() ? List.of() : record.entries();
         for (VoidJob proof : proofs) {
-            if (entries.stream().allMatch(entry -> entry.isDone() || !entry.job().equals(proof.job()))) {
+            if (entries.stream()
+                    .allMatch(entry -> entry.isDone() || !entry.job().equals(proof.job()))) {
                 proof.delete();
             }
         }
@@ -103,7 +105,8 @@ record TargetEntries(RunRecord record, String partition, OldRuns old) {
      * it took its own back, and a write without a partition touches those of all partitions.
      */
     private Optional<RunEntry> theOnly(List<RunEntry> entries) throws IOException {
-        if (entries.size() > 1 && entries.stream().allMatch(entry -> entry.kind().isEmpty())) {
+        if (entries.size() > 1
+                && entries.stream().allMatch(entry -> entry.kind().isEmpty())) {
             throw record.ambiguous(
                     "more than once, with an earlier version of evenjoin",
                     "Finish that run with that version. If this is another load, give it a run id of its own.");

@@ -1,12 +1,12 @@
 package io.evenjoin.storage.commit;
 
+import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import io.evenjoin.storage.store.Store;
 
 /**
  * The proof that a fenced job with a run id has published nothing. Only its {@link JobFolder} shows that, and any job may

@@ -27,9 +27,10 @@ public record WriteKind(String partition, Mode mode, String tables) {
             return Optional.of(partition.isEmpty() ? "without naming a partition" : "in the partition " + partition);
         }
         if (mode != other.mode) {
-            return Optional.of("in another mode ("
-                    + mode.name().toLowerCase(Locale.ROOT).replace('_', ' ') + ")");
+            return Optional.of(
+                    "in another mode (" + mode.name().toLowerCase(Locale.ROOT).replace('_', ' ') + ")");
         }
-        return Optional.of(mode == Mode.COMMAND ? "with other tables or options" : "from other tables").filter(any -> !tables.equals(other.tables));
+        return Optional.of(mode == Mode.COMMAND ? "with other tables or options" : "from other tables")
+                .filter(any -> !tables.equals(other.tables));
     }
 }

@@ -25,8 +25,6 @@ import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits through Hadoop's own committer, to a store that stops answering at each of its changes in turn. */
 class CommitterCommitTest {
@@ -97,8 +95,8 @@ class CommitterCommitTest {
             expected.add("day=4 other");
 
             Statement other = appending("other");
-            RerunPolicy ofAnotherRun = new RerunPolicy(
-                    RerunPolicy.Choice.FAIL, true, text -> true, folders -> false, () -> false);
+            RerunPolicy ofAnotherRun =
+                    new RerunPolicy(RerunPolicy.Choice.FAIL, true, text -> true, folders -> false, () -> false);
             commit(
                     new Statement(other.replaced(), other.digest(), other.catalog(), ofAnotherRun),
                     List.of("day=4 other"));
@@ -240,9 +238,7 @@ class CommitterCommitTest {
 
     private static Statement appending(String digest) {
         return new Statement(
-                files -> List.of(),
-                folders -> Optional.of(Statement.Digest.ofRows(digest)),
-                Optional.empty());
+                files -> List.of(), folders -> Optional.of(Statement.Digest.ofRows(digest)), Optional.empty());
     }
 
     /** @param contents for each file, its folder, a space and its text */

@@ -1,6 +1,5 @@
 package io.evenjoin.storage.commit;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.evenjoin.storage.commit.IfExists.KEEP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,6 +33,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
@@ -70,7 +70,8 @@ class HdfsCommitTest extends CommitContract {
 
     @ParameterizedTest
     @CsvSource({"APPEND, ANOTHER_LOAD", "DYNAMIC, MORE_KILLS", "WHOLE, IT_WAKES"})
-    void aWriteUnderARunIdTakesEffectOnceWhereverItIsKilled(KilledRuns.Kind kind, KilledRuns.Meanwhile meanwhile) throws IOException {
+    void aWriteUnderARunIdTakesEffectOnceWhereverItIsKilled(KilledRuns.Kind kind, KilledRuns.Meanwhile meanwhile)
+            throws IOException {
         KilledRuns.check(kind, true, meanwhile, 5, this::newFixture);
     }
 

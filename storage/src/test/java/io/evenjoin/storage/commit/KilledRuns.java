@@ -124,7 +124,9 @@ final class KilledRuns {
         }
         assertThat(failure).as(trial).isNull();
         boolean hasPublished = meanwhile != Meanwhile.IT_WAKES && (hasSucceeded || !wasUntouched);
-        assertThat(rows()).as(trial).isIn(rightRows(hasPublished ? List.of("first") : List.of("first", "second", "last"), others));
+        assertThat(rows())
+                .as(trial)
+                .isIn(rightRows(hasPublished ? List.of("first") : List.of("first", "second", "last"), others));
         List<String> result = rows();
         assertThat(tryOnce("needless", FaultInjector.none())).as(trial).isNull();
         assertThat(rows()).as(trial).isEqualTo(result);
@@ -134,14 +136,19 @@ final class KilledRuns {
 
     private FaultInjector faultAt(int call, Meanwhile meanwhile) {
         FaultInjector[] paused = new FaultInjector[1];
-        paused[0] = FaultInjector.pausing(call, () -> Failable.run(() -> {
-            paused[0].dropLeases();
-            assertThat(tryOnce("second", FaultInjector.none())).isNull();
-        }));
+        paused[0] = FaultInjector.pausing(
+                call,
+                () -> Failable.run(() -> {
+                    paused[0].dropLeases();
+                    assertThat(tryOnce("second", FaultInjector.none())).isNull();
+                }));
         return switch (meanwhile) {
             case IT_WAKES -> paused[0];
-            case IT_FAILS -> FaultInjector.failing(
-                    call, List.of(Fault.DISK_FULL, Fault.REPLY_LOST, Fault.CONTACT_LOST).get(random.nextInt(3)));
+            case IT_FAILS ->
+                FaultInjector.failing(
+                        call,
+                        List.of(Fault.DISK_FULL, Fault.REPLY_LOST, Fault.CONTACT_LOST)
+                                .get(random.nextInt(3)));
             default -> FaultInjector.failing(call, Fault.CRASH);
         };
     }
@@ -194,7 +201,9 @@ final class KilledRuns {
     private Throwable tryOnce(String word, FaultInjector injector) throws IOException {
         Throwable failure = catchThrowable(() -> run(write(word), injector));
         injector.dropLeases();
-        for (FolderOutput place : failure instanceof FaultInjector.Crash ? List.of(fixture.output(), inside()) : List.<FolderOutput>of()) {
+        for (FolderOutput place : failure instanceof FaultInjector.Crash
+                ? List.of(fixture.output(), inside())
+                : List.<FolderOutput>of()) {
             FaultInjector neighbour = FaultInjector.failing(random.nextInt(40), Fault.CRASH);
             Throwable unused = catchThrowable(() -> new DeadJobCleaner(neighbour.around(place.store())).cleanUp());
         }
@@ -222,7 +231,9 @@ final class KilledRuns {
             return;
         }
         // A catalog's table has its folder made before its files arrive.
-        Output output = write.kind == Kind.WHOLE ? whole.asInSpark() : write.kind.partition.isEmpty() ? inPlace.creatingInOneStep() : inPlace;
+        Output output = write.kind == Kind.WHOLE
+                ? whole.asInSpark()
+                : write.kind.partition.isEmpty() ? inPlace.creatingInOneStep() : inPlace;
         InputDescription input = new InputDescription("table", 1, 1, write.word);
         JobDescription job = new JobDescription(input, input, Map.of(JobDescription.RUN_ID, run.name()));
         try (PendingCommit commit = (PendingCommit) run.recording(output).begin(job, IfExists.OVERWRITE)) {
@@ -269,7 +280,8 @@ final class KilledRuns {
         List<String> rows = new ArrayList<>();
         for (FileStatus file : fixture.files().globStatus(new Path(fixture.out(), "day=*/*.parquet"))) {
             String day = file.getPath().getParent().getName();
-            rows.add(day + " " + fixture.text("out/" + day + "/" + file.getPath().getName()));
+            rows.add(
+                    day + " " + fixture.text("out/" + day + "/" + file.getPath().getName()));
         }
         return rows.stream().sorted().toList();
     }

@@ -29,7 +29,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Phaser;
 import java.util.stream.Stream;
-import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.mapreduce.JobContext;
@@ -542,14 +541,12 @@ class ObjectStoreRaceTest {
         Configuration hadoop = client(hook);
         hadoop.set(CommitterFolder.PATIENCE, "1ms");
         Statement statement = new Statement(
-                files -> List.of(),
-                folders -> Optional.of(Statement.Digest.ofName("same")),
-                 Optional.empty());
+                files -> List.of(), folders -> Optional.of(Statement.Digest.ofName("same")), Optional.empty());
         Output output = new CommitterOutput(hadoop, PausingBucket.path(out), statement, "", true);
         Throwable unused = catchThrowable(() -> {
             commit(output, "any", KEEP, rows);
-committed.add(rows);
-});
+            committed.add(rows);
+        });
     }
 
     private void overwrite(Hook hook, String folder, List<String> contents) throws IOException {

@@ -259,9 +259,7 @@ abstract class PartitionContract extends CommitFaultContract {
     @Tag("exhaustive")
     void aRerunThatIsNotRepeatableCompletesAnInterruptedAppend() throws IOException {
         Statement statement = new Statement(
-                files -> List.of(),
-                folders -> Optional.of(Statement.Digest.ofRows(NEW.toString())),
-                Optional.empty());
+                files -> List.of(), folders -> Optional.of(Statement.Digest.ofRows(NEW.toString())), Optional.empty());
         for (int call = 0; ; call += callsBetweenCrashesOfARerun()) {
             CommitFixture fixture = fixtureWithOld();
             dieHalfwayThroughAnAppend(fixture).dropLeases();
@@ -494,7 +492,8 @@ abstract class PartitionContract extends CommitFaultContract {
         CommitFixture fixture = fixtureWithInterrupted(statement);
 
         Statement other = replacingWritten(Optional.of("other"), Optional.empty());
-        assertThatThrownBy(() -> rerun(inPlace(fixture, FaultInjector.none(), other))).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThatThrownBy(() -> rerun(inPlace(fixture, FaultInjector.none(), other)))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
         appendCalmly(fixture, List.of("day=2/at=9%3A00 young"));
         assertThatThrownBy(() -> rerun(inPlace(fixture, FaultInjector.none(), statement)))
                 .hasMessageContaining("[AMBIGUOUS_RERUN]");
@@ -513,9 +512,7 @@ abstract class PartitionContract extends CommitFaultContract {
         CommitFixture fixture = fixtureWithOld();
         AtomicInteger calls = new AtomicInteger();
         Statement statement = new Statement(
-                files -> List.of(),
-                folders -> Optional.of(Statement.Digest.ofRows("append")),
-                Optional.of(files -> {
+                files -> List.of(), folders -> Optional.of(Statement.Digest.ofRows("append")), Optional.of(files -> {
                     if (calls.incrementAndGet() == 1) {
                         throw new IllegalStateException("The metastore is down");
                     }
@@ -663,8 +660,8 @@ abstract class PartitionContract extends CommitFaultContract {
     private void appendAsAnotherRun(CommitFixture fixture, List<String> contents) throws IOException {
         assertThat(catchThrowable(() -> appendCalmly(fixture, contents))).hasMessageContaining("[AMBIGUOUS_RERUN]");
         Statement plain = appending(contents);
-        RerunPolicy ofAnotherRun = new RerunPolicy(
-                RerunPolicy.Choice.FAIL, true, text -> true, folders -> false, () -> false);
+        RerunPolicy ofAnotherRun =
+                new RerunPolicy(RerunPolicy.Choice.FAIL, true, text -> true, folders -> false, () -> false);
         Statement statement = new Statement(plain.replaced(), plain.digest(), plain.catalog(), ofAnotherRun);
         commit(inPlace(fixture, FaultInjector.none(), statement), KEEP, contents);
     }

@@ -33,6 +33,10 @@ class RunWriteTest {
     @MethodSource("trials")
     void aWriteTakesEffectOnceWhereverItIsKilled(Kind kind, boolean exists, Meanwhile meanwhile) throws IOException {
         KilledRuns.check(
-                kind, exists, meanwhile, 1, () -> new CommitFixture(HADOOP, new Path(scratch + "/" + UUID.randomUUID() + "/a b%20c")));
+                kind,
+                exists,
+                meanwhile,
+                1,
+                () -> new CommitFixture(HADOOP, new Path(scratch + "/" + UUID.randomUUID() + "/a b%20c")));
     }
 }
