@@ -106,6 +106,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Iceberg tables](iceberg.md): the plain Java API, and one compare-and-set of our own.
 - [Table formats from Spark SQL](table-formats.md): only the data files are ours, and the format commits them.
 - [Commit requests that arrive late](unknown-outcomes.md): a job deletes nothing once it has sent its commit to a catalog.
+- [A run id names one write to one target](one-write-per-run-id.md): why plans and rows are no longer compared.
 - [Run ids](run-ids.md): where the id is kept, and which statement of a run it means.
 
 ## Faults

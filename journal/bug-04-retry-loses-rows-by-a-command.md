@@ -62,7 +62,7 @@ An independent test of these fixes then found six ordinary programs that they re
 
 ## What is left
 
-[The manual](../docs/recovery.md#commands-that-run-again) lists what is not checked.
+[The manual](../docs/recovery.md#run-ids) lists what is not checked.
 
 - **A `TRUNCATE` or `DROP` within one session.** A loop that empties its tables at the start of each round, and a job that cleans up at its end, give the same commands as a retry. An overwrite has a query by which its repeat is known, but its input may be empty for a good reason.
 - **One that only the retry runs.** It looks like the clean-up by a later task of the run. The first fix refused that, and an independent test reported it as a regression; `aLaterTaskOfARunMayDropWhatAnEarlierOneHasMade` shows it.

@@ -38,7 +38,7 @@ To test the checker, 954 violations were planted in the records 204 and 209, and
 | 3 (204, 209, 211) | A run wrote a partition by its path, `DIR/day=2`. The same run or another then overwrote all of `DIR` without that day. The first run's retry succeeded, and brought the day back. | A bug, which needs no fault. The partition's folder seems to count as a target of its own, whose write runs again once it is gone. A write through `DIR` is not affected. |
 | 2 (205) | The disk failed to delete the marker of a running overwrite of Iceberg or Delta. The retry succeeded, and removed a later load. | A bug. The marker stays and turns the retry's check off, as is known after a driver's death. It repeats with a Hive table. For Delta the cause is inferred. |
 | 1 (209) | An overwrite of partitions lost to an overwrite of the whole folder. It said `JOB_FAILED` and blamed the file system. | A misleading error. It committed nothing. |
-| 1 (204) | A job had the same append twice, and the second was skipped. | [Documented](../../docs/recovery.md#repeats-within-one-session). The checker does not know that rule. |
+| 1 (204) | A job had the same append twice, and the second was skipped. | [Documented](../../docs/recovery.md#run-ids). The checker does not know that rule. |
 | 1 (205) | A retry copied a load that had come between the tries, and then dropped its source. | The checker is too strict. The result is that of the load followed by the job. |
 
 Each of the three bugs was repeated by a short script with a control, on both commits.
@@ -107,4 +107,4 @@ d8bb0028 then changed one condition of [a retry's check](../bug-04-partition-wri
 | `programs` | 801 | 564 | 229 (1,443) | 52 | 1 |
 | `runs` | 821 | 118 | 42 (363) | 20 | 0 |
 
-That one is the checker's. The job appended the same query twice in one session, by `insertInto` and by `saveAsTable`, and the second was skipped as [the manual says](../../docs/recovery.md#repeats-within-one-session). A short script gave the same on 0.3.
+That one is the checker's. The job appended the same query twice in one session, by `insertInto` and by `saveAsTable`, and the second was skipped as [the manual says](../../docs/recovery.md#run-ids). A short script gave the same on 0.3.

@@ -30,11 +30,11 @@ public enum ErrorCode {
             "The same command has committed before, when its condition meant something else, such as an earlier time."),
     AMBIGUOUS_RERUN(
             USER,
-            "A statement or a `join` could be the retry of an earlier one or a new load, or its retry could lose rows."),
+            "A statement or a `join` could be the retry of an earlier one or a new load."),
     NO_ATOMIC_RENAME(USER, "The output's file system cannot commit atomically."),
     UNSUPPORTED_WRITE(
             USER,
-            "A write cannot use evenjoin's commit, and it has a run id or `spark.evenjoin.onWriteFallback` is `fail`. Or it could keep rows that it should replace."),
+            "A statement cannot keep its run id, or cannot use evenjoin's commit while `spark.evenjoin.onWriteFallback` is `fail`. Or it could keep rows that it should replace."),
 
     RESULT_TOO_LARGE(REFUSED, "The result would exceed the row limit or the free space."),
 
