@@ -107,6 +107,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Table formats from Spark SQL](table-formats.md): only the data files are ours, and the format commits them.
 - [Commit requests that arrive late](unknown-outcomes.md): a job deletes nothing once it has sent its commit to a catalog.
 - [A run id names one write to one target](one-write-per-run-id.md): why plans and rows are no longer compared.
+- [A `saveAsTable` that changes a definition](changing-a-definition.md): why its table can still be missing after a crash.
 - [Run ids](run-ids.md): where the id is kept, and which statement of a run it means.
 
 ## Faults

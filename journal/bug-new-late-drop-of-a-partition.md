@@ -11,3 +11,7 @@
 **Test.** `ReplaceTableTest.anAppendOutlivesTheLateDropOfItsPartitionByAnOverwriteThatThenDies`.
 
 **Cost.** One more listing for each partitioned table of a statement. A dead driver's note stays until the whole table is overwritten, or `.evenjoin-drops` is deleted. Until then, such a partition of an external table comes back if it is dropped without its files. An object store has no note.
+
+## The partition that came back
+
+A dead job's note stayed for good, so a partition that the user later dropped without its files was listed again. Leaving emptied partitions in the catalog would have removed the notes altogether. We did not take that way: without any crash, `SHOW PARTITIONS` would differ from Spark's, and a later `INSERT OVERWRITE ... IF NOT EXISTS` would silently write nothing. Instead, a `DROP PARTITION` with the jar takes its partitions out of the notes first.

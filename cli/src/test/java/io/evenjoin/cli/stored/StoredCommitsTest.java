@@ -66,7 +66,7 @@ class StoredCommitsTest {
                         .parquet(StoredFiles.ROOT + "/partitions/table")
                         .count())
                 .hasMessageContaining("interrupted");
-        runAgain(release, "INSERT OVERWRITE partitions" + ROWS);
+        runAgain("INSERT OVERWRITE partitions" + ROWS);
 
         assertThat(stored.totals("partitions/table/day=*")).isEqualTo("100 4950");
         assertThat(stored.records("partitions")).isEmpty();
@@ -120,7 +120,7 @@ class StoredCommitsTest {
     void anOverwriteOnAnObjectStoreIsRunAgain(String release) throws Exception {
         open(release, "bucket/partitions", 52);
 
-        runAgain(release, "INSERT OVERWRITE bucket_partitions" + ROWS);
+        runAgain("INSERT OVERWRITE bucket_partitions" + ROWS);
 
         assertThat(stored.totals("bucket/partitions/day=*")).isEqualTo("100 4950");
         assertThat(stored.records("bucket/partitions")).isEmpty();
@@ -215,12 +215,10 @@ class StoredCommitsTest {
         Files.readAllLines(StoredFiles.SOURCES.resolve("tables.sql")).forEach(spark::sql);
     }
 
-    /** Version 0.4 recorded a digest of an overwrite that no later version computes. */
-    private void runAgain(String release, String overwrite) {
-        if (release.equals("0.4.0")) {
-            assertThatThrownBy(() -> spark.sql(overwrite)).hasMessageContainingAll(CHOICE, "keep");
-            spark.conf().set(CHOICE, "keep");
-        }
+    /** No earlier version has recorded the digest that would prove it to be the same statement. */
+    private void runAgain(String overwrite) {
+        assertThatThrownBy(() -> spark.sql(overwrite)).hasMessageContainingAll(CHOICE, "keep");
+        spark.conf().set(CHOICE, "keep");
         spark.sql(overwrite);
     }
 

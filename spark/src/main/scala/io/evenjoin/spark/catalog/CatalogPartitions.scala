@@ -85,6 +85,12 @@ private[spark] final class CatalogPartitions private (spark: SparkSession, table
     lost.nonEmpty
   }
 
+  /** Call it before the user drops the partitions with these values, which must then stay away. */
+  def noteDropOf(specs: Seq[TablePartitionSpec]): Unit = drops.forget { folder =>
+    val values = PartitioningUtils.parsePathFragmentAsSeq(folder)
+    specs.exists(_.forall { case (column, value) => values.exists(own => spark.sessionState.conf.resolver(own._1, column) && own._2 == value) })
+  }
+
   private def drops = new PendingDrops(hadoop, root, id, hasId(_))
 
   /**

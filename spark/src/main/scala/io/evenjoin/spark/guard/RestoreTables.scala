@@ -1,6 +1,7 @@
 package io.evenjoin.spark.guard
 
 import io.evenjoin.spark.catalog.CatalogPartitions
+import io.evenjoin.spark.statement.RunningStatement
 import io.evenjoin.storage.commit.{FolderOutput, MissingFileSearch, PendingCatalog, StorageFailure}
 import io.evenjoin.storage.store.DaemonThreads
 import java.io.IOException
@@ -12,6 +13,7 @@ import org.apache.spark.sql.catalyst.analysis.ResolvedIdentifier
 import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType, HiveTableRelation}
 import org.apache.spark.sql.catalyst.plans.logical.{Command, InsertIntoStatement, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.execution.command.AlterTableDropPartitionCommand
 import org.apache.spark.sql.execution.datasources.{
   CatalogFileIndex, FileIndex, HadoopFsRelation, InMemoryFileIndex, InsertIntoHadoopFsRelationCommand, LogicalRelation}
 import scala.jdk.CollectionConverters._
@@ -43,8 +45,16 @@ final class RestoreTables(spark: SparkSession) extends Rule[LogicalPlan] {
         command.productIterator.flatMap(tableOf).filter(isAffected(command, _)).foreach(restoreUnlessDown(_, _.inPartitionsOf(_), mayDoWithout = true))
       case _ =>
     }
+    Some(plan).collect { case drop: AlterTableDropPartitionCommand if !isBusy.get => noteDrop(drop) }
     plan
   }
+
+  /** A dead overwrite's note would have the partition listed again. EXPLAIN optimizes a command too. */
+  private def noteDrop(drop: AlterTableDropPartitionCommand): Unit =
+    for (table <- tableOf(drop.tableName) if RunningStatement.analyzed(spark).exists(_.isInstanceOf[AlterTableDropPartitionCommand])) unlessItFails {
+      val root = new Path(table.location)
+      if (FolderOutput.supports(spark.sessionState.newHadoopConf(), root)) CatalogPartitions.of(spark, table, root).foreach(_.noteDropOf(drop.specs))
+    }
 
   /** Spark lists a flat Hive table of Parquet or ORC at the end of analysis, and fails if its folder is missing. */
   object InAnalysis extends Rule[LogicalPlan] {

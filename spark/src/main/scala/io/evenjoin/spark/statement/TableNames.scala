@@ -1,5 +1,6 @@
 package io.evenjoin.spark.statement
 
+import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation
 import org.apache.spark.sql.catalyst.plans.logical.{CTERelationRef, LeafNode, LocalRelation, LogicalPlan, OneRowRelation, Range}
 import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
@@ -20,6 +21,7 @@ private[spark] object TableNames {
         case files: FileTable => Option(scan.options.get("path")).getOrElse(files.fileIndex.rootPaths.mkString(","))
         case table if table.getClass.getName.matches("org\\.apache\\.(iceberg|spark\\.sql\\.delta)\\..*") => table.name
       })
+    case MicroBatch(_) => Seq(SparkSession.getActiveSession.flatMap(MicroBatch.runningBatch))
     case _ => Seq(None)
   }
 

@@ -183,16 +183,18 @@ class HiddenOwnInputTest {
     }
 
     @Test
-    void aRerunThatReadsAnotherPartitionReplacesTheRowsThatWereAppendedSince() throws IOException {
+    void aRerunThatReadsAnotherPartitionAsksAndCanReplaceTheRowsThatWereAppendedSince() throws IOException {
         String other = folder.resolve("day=9/hour=0").toString();
         rows().selectExpr("k", "9L AS v").write().parquet(other);
         Dataset<Row> input = spark.read().parquet(other).selectExpr("k", "0L AS v", "int(k % 2) AS day", "0 AS hour");
         interrupt(input);
         appendToAReplacedPartition();
 
-        addOne(input);
+        assertThatThrownBy(() -> addOne(input)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "keep");
+addOne(input);
 
-        assertThat(counts()).isEqualTo("[[1,40], [9,40]]");
+assertThat(counts()).isEqualTo("[[1,40], [9,40]]");
     }
 
     @Test

@@ -195,15 +195,15 @@ class InterruptedAppendTest {
     }
 
     @Test
-    void anAsOfJoinThatIsLeftToSparksWriterCompletesIt() throws IOException {
+    void anAsOfJoinThatIsLeftToSparksWriterAsksAndCanCompleteIt() throws IOException {
         SparkLine.assumeAtLeast("4.3", "ASOF JOIN");
         String query = "SELECT a, b, day FROM l ASOF JOIN r MATCH_CONDITION (a >= b) ON l.k = r.k";
         interrupt(query);
 
         mode = "auto";
-        append(query);
+        asksAndThen("complete", query);
 
-        assertThat(sorted(table())).isEqualTo(sorted(session().sql(query)));
+assertThat(sorted(table())).isEqualTo(sorted(session().sql(query)));
     }
 
     @Test

@@ -138,7 +138,6 @@ class OpenWriteBugsTest {
     }
 
     @Test
-    @KnownBug("late-drop-of-a-partition")
     void aPartitionThatIsDroppedAfterAnOverwriteDiedInItsOwnDropStaysAway(@TempDir Path folder)
             throws IllegalAccessException {
         overwrite("SELECT 1L a, 9L day")

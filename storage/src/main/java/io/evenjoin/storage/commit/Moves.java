@@ -16,7 +16,7 @@ import java.util.Optional;
  * job that may have to clean up after this one.
  *
  * @param statement the text of the statement's {@link Digest}. It is empty if no rerun need complete these moves.
- * @param identity that of the digest. It is empty if any overwrite may follow.
+ * @param identity that of the digest, or null before version 0.4.
  * @param replaced the partition folders to replace; none for an append
  * @param replacedContent a digest of what these hold, if the statement has a digest
  * @param table the table whose catalog must be told of them; see {@link PendingCatalog}. Empty if there is none.

@@ -37,10 +37,10 @@ record OverwriteRecord(List<String> lines) {
         return after(RANK).map(Long::parseLong).orElse(0L);
     }
 
-    /** Whether it is a statement's, and nothing proves that this one gives the same values. */
+    /** Whether nothing proves that the statement gives the same values as this overwrite. */
     boolean mayDifferInValuesFrom(Digest own) {
-        return after(STATEMENT).filter(identity -> !own.hasIdentity(identity)).isPresent();
-    }
+        return after(STATEMENT).filter(own::hasIdentity).isEmpty();
+}
 
     private Optional<String> after(String prefix) {
         return lines.stream()

@@ -1,5 +1,7 @@
 package io.evenjoin.storage.commit;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenjoin.storage.store.Store;
@@ -17,6 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Notes of the partitions that a job is dropping from a catalog because it found them empty. A catalog has no fence, so the
  * drop may arrive after another job has filled one. Only the job that made a note knows when that danger is over, and removes it.
+ * If that job has died, a partition stays in its note until the user drops it.
  *
  * <p>A note is a file in the table's folder, with the table's id in its first line, and then one partition folder in each.
  *
@@ -52,19 +55,34 @@ public record PendingDrops(Configuration hadoop, Path root, String table, Predic
         }
     }
 
+    /** Takes partitions out of all notes, since the user is about to drop them, and may leave their files. */
+    public void forget(Predicate<String> isDropped) throws IOException {
+        for (Map.Entry<String, List<String>> note : notes().entrySet()) {
+            List<String> others =
+                    note.getValue().stream().filter(isDropped.negate()).toList();
+            if (others.size() < note.getValue().size()) {
+                if (!others.isEmpty()) {
+                    add(others);
+                }
+                remove(note.getKey());
+            }
+        }
+    }
+
     /** The folders of all notes. For a table on a local disk or HDFS. */
     public List<String> folders() throws IOException {
-        List<String> found = new ArrayList<>();
+        return notes().values().stream().flatMap(List::stream).toList();
+    }
+
+    private Map<String, List<String>> notes() throws IOException {
+        Map<String, List<String>> found = new LinkedHashMap<>();
         try {
             Store store = store();
             for (Store.Entry note : store.list(FOLDER).orElse(List.of())) {
-                byte[] text = store.read(FOLDER + "/" + note.name()).orElse(new byte[0]);
-                List<String> lines = new String(text, UTF_8).lines().toList();
+                String file = FOLDER + "/" + note.name();
+                List<String> lines = new String(store.read(file).orElse(new byte[0]), UTF_8).lines().toList();
                 if (!lines.isEmpty() && isOwn.test(lines.get(0))) {
-                    lines.stream()
-                            .skip(1)
-                            .filter(line -> line.matches("([^/=]+=[^/]+/?)+"))
-                            .forEach(found::add);
+                    found.put(file, lines.stream().skip(1).filter(line -> line.matches("([^/=]+=[^/]+/?)+")).toList());
                 }
             }
         } catch (AccessDeniedException | AccessControlException | InvalidPathException e) {

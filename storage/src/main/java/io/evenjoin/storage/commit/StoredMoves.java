@@ -1,7 +1,6 @@
 package io.evenjoin.storage.commit;
 
 import java.util.List;
-import org.apache.commons.lang3.StringUtils;
 
 /**
  * {@link Moves} as JSON, under the rules of {@link StoredManifest}.
@@ -31,10 +30,9 @@ record StoredMoves(
     }
 
     Moves live() {
-        // Version 0.4 gave an overwrite with a function no identity, and its shape equals none.
         return new Moves(
                 statement,
-                StringUtils.defaultString(StringUtils.firstNonEmpty(identity, shape)),
+                identity,
                 replaced,
                 replacedContent,
                 table);

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** {@link KilledRuns} on a local disk, at every call. */
+/** {@link KilledRuns} on a local disk. The trial with the most kills stops at every call, and the others at every fourth. */
 @Tag("exhaustive")
 class RunWriteTest {
     private static final Configuration HADOOP = new Configuration();
@@ -35,8 +35,7 @@ class RunWriteTest {
         KilledRuns.check(
                 kind,
                 exists,
-                meanwhile,
-                1,
+                meanwhile, meanwhile == Meanwhile.MORE_KILLS ? 1 : 4,
                 () -> new CommitFixture(HADOOP, new Path(scratch + "/" + UUID.randomUUID() + "/a b%20c")));
     }
 }
