@@ -28,9 +28,7 @@ public enum ErrorCode {
     STALE_RESULT(
             USER,
             "The same command has committed before, when its condition meant something else, such as an earlier time."),
-    AMBIGUOUS_RERUN(
-            USER,
-            "A statement or a `join` could be the retry of an earlier one or a new load."),
+    AMBIGUOUS_RERUN(USER, "A statement or a `join` could be the retry of an earlier one or a new load."),
     NO_ATOMIC_RENAME(USER, "The output's file system cannot commit atomically."),
     UNSUPPORTED_WRITE(
             USER,

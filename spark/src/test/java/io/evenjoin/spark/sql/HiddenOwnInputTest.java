@@ -191,10 +191,10 @@ class HiddenOwnInputTest {
         appendToAReplacedPartition();
 
         assertThatThrownBy(() -> addOne(input)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "keep");
-addOne(input);
+        spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "keep");
+        addOne(input);
 
-assertThat(counts()).isEqualTo("[[1,40], [9,40]]");
+        assertThat(counts()).isEqualTo("[[1,40], [9,40]]");
     }
 
     @Test

@@ -203,7 +203,7 @@ class InterruptedAppendTest {
         mode = "auto";
         asksAndThen("complete", query);
 
-assertThat(sorted(table())).isEqualTo(sorted(session().sql(query)));
+        assertThat(sorted(table())).isEqualTo(sorted(session().sql(query)));
     }
 
     @Test

@@ -59,7 +59,7 @@ record InterruptedRun(JobFolder folder, Moves moves, Manifest manifest, Digest o
     /** No plan shows all that a program has read, so any overwrite of the same partitions may rest on the half-replaced ones. */
     private static boolean mayRepeatOverwrite(Statement statement, Moves moves) {
         RerunPolicy policy = statement.reruns();
-        if (policy.appends()  || policy.isOfAnotherWrite().test(moves.statement())) {
+        if (policy.appends() || policy.isOfAnotherWrite().test(moves.statement())) {
             return false;
         }
         List<String> named = statement.replaced().apply(List.of());

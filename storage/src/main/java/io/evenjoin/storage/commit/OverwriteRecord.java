@@ -40,7 +40,7 @@ record OverwriteRecord(List<String> lines) {
     /** Whether nothing proves that the statement gives the same values as this overwrite. */
     boolean mayDifferInValuesFrom(Digest own) {
         return after(STATEMENT).filter(own::hasIdentity).isEmpty();
-}
+    }
 
     private Optional<String> after(String prefix) {
         return lines.stream()

@@ -1,15 +1,14 @@
 package io.evenjoin.storage.commit;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.InvalidPathException;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -80,9 +79,16 @@ public record PendingDrops(Configuration hadoop, Path root, String table, Predic
             Store store = store();
             for (Store.Entry note : store.list(FOLDER).orElse(List.of())) {
                 String file = FOLDER + "/" + note.name();
-                List<String> lines = new String(store.read(file).orElse(new byte[0]), UTF_8).lines().toList();
+                List<String> lines = new String(store.read(file).orElse(new byte[0]), UTF_8)
+                        .lines()
+                        .toList();
                 if (!lines.isEmpty() && isOwn.test(lines.get(0))) {
-                    found.put(file, lines.stream().skip(1).filter(line -> line.matches("([^/=]+=[^/]+/?)+")).toList());
+                    found.put(
+                            file,
+                            lines.stream()
+                                    .skip(1)
+                                    .filter(line -> line.matches("([^/=]+=[^/]+/?)+"))
+                                    .toList());
                 }
             }
         } catch (AccessDeniedException | AccessControlException | InvalidPathException e) {

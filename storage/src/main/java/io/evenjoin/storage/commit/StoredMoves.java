@@ -30,11 +30,6 @@ record StoredMoves(
     }
 
     Moves live() {
-        return new Moves(
-                statement,
-                identity,
-                replaced,
-                replacedContent,
-                table);
+        return new Moves(statement, identity, replaced, replacedContent, table);
     }
 }

@@ -35,7 +35,8 @@ class RunWriteTest {
         KilledRuns.check(
                 kind,
                 exists,
-                meanwhile, meanwhile == Meanwhile.MORE_KILLS ? 1 : 4,
+                meanwhile,
+                meanwhile == Meanwhile.MORE_KILLS ? 1 : 4,
                 () -> new CommitFixture(HADOOP, new Path(scratch + "/" + UUID.randomUUID() + "/a b%20c")));
     }
 }
