@@ -120,7 +120,13 @@ class StoredCommitsTest {
     void anOverwriteOnAnObjectStoreIsRunAgain(String release) throws Exception {
         open(release, "bucket/partitions", 52);
 
-        runAgain("INSERT OVERWRITE bucket_partitions" + ROWS);
+        String overwrite = "INSERT OVERWRITE bucket_partitions" + ROWS;
+        if (release.equals(StoredFiles.VERSION_0_2)) {
+            // That version left no record.
+            spark.sql(overwrite);
+        } else {
+            runAgain(overwrite);
+        }
 
         assertThat(stored.totals("bucket/partitions/day=*")).isEqualTo("100 4950");
         assertThat(stored.records("bucket/partitions")).isEmpty();

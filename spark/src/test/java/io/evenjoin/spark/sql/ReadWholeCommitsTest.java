@@ -215,6 +215,7 @@ class ReadWholeCommitsTest {
     void aRepairMayReadThePart() throws IOException {
         interruptAnAppend();
 
+        writer.conf().set(Setting.AMBIGUOUS_RERUN.key(), "keep");
         writer.sql("INSERT INTO" + ROWS + " AND a NOT IN (SELECT a FROM t)");
 
         reader.conf().set(Setting.READ_INCOMPLETE.key(), true);

@@ -151,7 +151,7 @@ class TableWriteTest {
         bothAfterAnInterruption(statement);
     }
 
-    /** A function makes the rerun compare its rows, here under a constant folder whose name must be escaped. */
+    /** A function makes the rerun ask. The name of its constant folder must be escaped. */
     @Test
     void aRerunOfAnInterruptedInsertWithAFunctionAddsEachRowOnce() throws Exception {
         createPartitioned();
@@ -162,6 +162,8 @@ class TableWriteTest {
         assertThatThrownBy(() -> spark.sql(statement.formatted(ours))).hasMessageContaining("[COMMIT_UNKNOWN]");
         Files.delete(obstacle);
 
+        assertThatThrownBy(() -> spark.sql(statement.formatted(ours))).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        set("spark.evenjoin.ambiguousRerun", "complete");
         bothAfterAnInterruption(statement);
     }
 
