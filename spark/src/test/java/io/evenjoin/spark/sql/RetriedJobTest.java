@@ -193,15 +193,6 @@ class RetriedJobTest {
         assertThat(session("").read().parquet(out).count()).isEqualTo(5);
     }
 
-    private Throwable repeatAfterAnOverwriteBy(String id) {
-        SparkSession spark = session("monday");
-        String load = "INSERT OVERWRITE $t PARTITION (day = 3)" + ROWS;
-        run(spark, BY_DAY, load);
-        run(id, "INSERT OVERWRITE $t SELECT *, 4 FROM (" + ROWS + " WHERE b < 7)");
-        Validate.validState(total() == 7);
-        return catchThrowable(() -> run(spark, load));
-    }
-
     @Test
     @KnownBug("small-bugs-of-retries")
     void theRetryOfACreationThatDiedAfterItsCommitDefinesItsExternalTable() throws IllegalAccessException {
