@@ -148,7 +148,7 @@ final class JoinQuery {
         if (!FixedQuery.canBeAsOf(analysed("--asof", asOf.toString(), tables(), on -> left.join(right, on)))) {
             throw new EvenJoinException(
                     ErrorCode.BAD_CONDITION,
-                    "--asof \"" + asOf + "\" compares values that are not times or numbers of up to 18 digits.",
+                    "--asof \"" + asOf + "\" compares values that are not times or numbers, or both text or binary.",
                     "Choose other columns, or convert these.");
         }
         return FixedQuery.parsed(asOf.toString(), left);

@@ -7,7 +7,7 @@ import java.util.function.IntUnaryOperator;
  * Values of any length; row {@code i} is {@code bytes[offsets[i] .. offsets[i + 1])}, and the first need not begin at
  * zero. Strings and binaries are
  * themselves, and a decimal of over 18 digits is its unscaled value in the fewest big-endian two's-complement bytes.
- * Any other type, nested ones included, is opaque to all but the code that made the batch.
+ * A time in nanoseconds has its {@link NanoBytes}. Any other type, nested ones included, is opaque to all but the code that made the batch.
  *
  * @param fixedLength the length of every value, a null's included, or {@link #VARIABLE} if they may differ. Ids and
  *     codes usually have one length, and then need neither their offsets nor a branch.

@@ -30,6 +30,7 @@ final class BandWindows {
     private final Side outer;
     private final KeyGroups groups;
     private final boolean hasSecond;
+    private final boolean hasTies;
     private final long[] outerFirst;
     private final long[] outerSecond;
     private final long[] innerFirst;
@@ -51,6 +52,7 @@ final class BandWindows {
         first = spec.band().bounds().get(0);
         second = spec.band().bounds().get(spec.band().bounds().size() - 1);
         hasSecond = !second.equals(first);
+        hasTies = spec.filtered();
         outerFirst = first.values(outer, batches.on(outer));
         outerSecond = second.values(outer, batches.on(outer));
         innerFirst = first.values(outer.other(), batches.on(outer.other()));
@@ -84,21 +86,43 @@ final class BandWindows {
 
     /** Returns where the row's window starts, counted from the group's first inner row. */
     int from(int outerRow) {
+        return from(outerRow, second.strict());
+    }
+
+    int to(int outerRow) {
+        return to(outerRow, first.strict());
+    }
+
+    /** The same as {@link #from}, without the rows whose ranks tie with the outer row's. */
+    int untiedFrom(int outerRow) {
+        return from(outerRow, second.strict() || (hasTies && Band.isShared(outerSecond[outerRow])));
+    }
+
+    int untiedTo(int outerRow) {
+        return to(outerRow, first.strict() || (hasTies && Band.isShared(outerFirst[outerRow])));
+    }
+
+    /** Whether the filter must decide on this pair, although the band allows it. */
+    boolean isTied(int outerRow, int innerRow) {
+        return hasTies
+                && (Band.isTie(outerFirst[outerRow], innerFirst[innerRow])
+                        || Band.isTie(outerSecond[outerRow], innerSecond[innerRow]));
+    }
+
+    private int from(int outerRow, boolean strict) {
         if (!isSorted || !hasSecond) {
             return 0;
         }
         long value = outerSecond[outerRow] ^ inversion;
-        return second.strict()
-                ? SortedLongs.atMost(runningMax, rows, value)
-                : SortedLongs.below(runningMax, rows, value);
+        return strict ? SortedLongs.atMost(runningMax, rows, value) : SortedLongs.below(runningMax, rows, value);
     }
 
-    int to(int outerRow) {
+    private int to(int outerRow, boolean strict) {
         if (!isSorted) {
             return rows;
         }
         long value = outerFirst[outerRow] ^ inversion;
-        return first.strict() ? SortedLongs.below(sorted, rows, value) : SortedLongs.atMost(sorted, rows, value);
+        return strict ? SortedLongs.below(sorted, rows, value) : SortedLongs.atMost(sorted, rows, value);
     }
 
     /** Returns the next index in the window that may match, after one that {@link #allows} has rejected. */

@@ -227,7 +227,7 @@ final class BucketJoin {
         }
 
         private boolean isHot(KeyGroups groups, int group, OutputEstimator estimator) {
-            return (spec.filtered() && estimator.hasMoreCandidates(group, budget.keyPairs()))
+            return (spec.hasOpenFilter() && estimator.hasMoreCandidates(group, budget.keyPairs()))
                     || (estimator.mayExceed((double) groups.pairs(group), budget.keyOutput())
                             && estimator.of(group, budget.keyOutput()).exceeds(budget.keyOutput()));
         }

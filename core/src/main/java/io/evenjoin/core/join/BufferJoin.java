@@ -49,7 +49,7 @@ final class BufferJoin {
             JoinSpec spec, PairFilter filter, Both<SpillableBuffer> buffers, TileShare share, TaskResources resources) {
         this.share = share;
         this.spec = spec;
-        this.filter = filter;
+        this.filter = TieFilter.of(spec, filter);
         this.buffers = buffers;
         this.resources = resources;
         accounting = new PairAccounting(spec, buffers);

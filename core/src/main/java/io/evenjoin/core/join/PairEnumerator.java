@@ -53,6 +53,10 @@ final class PairEnumerator implements OutputBatches {
     private int tries = FIRST_TRIES;
     private int group;
     private WindowTiles windowTiles;
+
+    /** Whether tiles have covered the current group's windows, so that only their tied pairs are left to list. */
+    private boolean isTiled;
+
     // Where listing stopped inside the current group.
     private int outerDone;
     private int innerDone;
@@ -181,6 +185,7 @@ final class PairEnumerator implements OutputBatches {
             }
         }
         outerDone = 0;
+        isTiled = false;
         group++;
     }
 
@@ -206,9 +211,20 @@ final class PairEnumerator implements OutputBatches {
     private boolean listWindow(int outerRow) {
         resources.stopIfKilled();
         windows.enter(group);
-        int innerFrom = inner.starts()[group];
         int from = windows.from(outerRow);
         int to = windows.to(outerRow);
+        int tiledFrom = isTiled ? windows.untiedFrom(outerRow) : to;
+        int tiledTo = isTiled ? Math.max(tiledFrom, windows.untiedTo(outerRow)) : to;
+        if (!listWindow(outerRow, from, Math.min(tiledFrom, to)) || (isTiled && !listWindow(outerRow, tiledTo, to))) {
+            return false;
+        }
+        accounting.rejected(inner.rows(group) - Math.max(0, to - from));
+        return true;
+    }
+
+    /** Lists a part of the row's window. Returns false if the list filled up first. */
+    private boolean listWindow(int outerRow, int from, int to) {
+        int innerFrom = inner.starts()[group];
         for (innerDone = Math.max(innerDone, from); innerDone < to; ) {
             if (isFull()) {
                 return false;
@@ -218,14 +234,13 @@ final class PairEnumerator implements OutputBatches {
                 listAllowed(outerRow, Math.min(to, innerDone + listLimit - listed));
             } else if (windows.allows(outerRow, innerRow)) {
                 list(outerRow, innerRow);
-                innerDone = spec.visitsPairs() ? innerDone + 1 : to;
+                innerDone = spec.visitsPairs() || windows.isTied(outerRow, innerRow) ? innerDone + 1 : to;
             } else {
                 int next = Math.min(to, windows.nextAfterMiss(outerRow, innerDone));
                 accounting.rejected(next - innerDone);
                 innerDone = next;
             }
         }
-        accounting.rejected(inner.rows(group) - Math.max(0, to - from));
         return true;
     }
 
@@ -276,9 +291,8 @@ final class PairEnumerator implements OutputBatches {
 
     /** Whether the current group is emitted as tiles. */
     private boolean isTile() {
-        if (windowTiles == null && outerDone + innerDone == 0 && hasWideWindows()) {
+        if (windowTiles == null && !isTiled && outerDone + innerDone == 0 && hasWideWindows()) {
             windowTiles = new WindowTiles(sides, outerSide, groups, group, windows);
-            accounting.rejected(groups.pairs(group) - windows.pairs(group));
         }
         if (windowTiles != null) {
             return true;
@@ -287,7 +301,7 @@ final class PairEnumerator implements OutputBatches {
     }
 
     private boolean hasWideWindows() {
-        if (windows == null || !spec.packing().aggregated() || spec.filtered()) {
+        if (windows == null || !spec.packing().aggregated() || spec.hasOpenFilter()) {
             return false;
         }
         long leastPairs = (long) Math.min(MIN_TILED_WINDOW, spec.tuning().minTilePairs())
@@ -295,13 +309,13 @@ final class PairEnumerator implements OutputBatches {
         return groups.pairs(group) > leastPairs && windows.pairs(group) > leastPairs && windows.isExact();
     }
 
-    /** Returns the next tile of the current group's windows, or else moves on to the next group and returns null. */
+    /** Returns the next tile of the current group's windows, or null after the last. */
     private Tile takeWindowTile() {
         resources.stopIfKilled();
         Tile tile = windowTiles.next();
         if (tile == null) {
             windowTiles = null;
-            group++;
+            isTiled = true;
         }
         return tile;
     }

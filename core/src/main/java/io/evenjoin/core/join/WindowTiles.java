@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
 /**
  * Covers the windows of one key with tiles, so that an aggregate need not list their pairs. It halves the sorted inner
  * rows again and again, as a segment tree does. The outer rows whose windows hold a whole part make a tile with it, and
- * those that hold some of it go on to its halves. So each row is in about log n tiles.
+ * those that hold some of it go on to its halves. So each row is in about log n tiles. Pairs whose ranks are
+ * tied are left out.
  *
  * <pre>
  *                 inner rows, sorted
@@ -47,8 +48,12 @@ final class WindowTiles {
         int first = inner.starts()[group];
         outerRows = Arrays.copyOfRange(outer.positions(), outer.starts()[group], outer.starts()[group + 1]);
         innerPositions = inner.positions();
-        starts = Arrays.stream(outerRows).map(row -> first + windows.from(row)).toArray();
-        ends = Arrays.stream(outerRows).map(row -> first + windows.to(row)).toArray();
+        starts = Arrays.stream(outerRows)
+                .map(row -> first + windows.untiedFrom(row))
+                .toArray();
+        ends = Arrays.stream(outerRows)
+                .map(row -> first + windows.untiedTo(row))
+                .toArray();
         parts.push(new Part(
                 first,
                 first + inner.rows(group),

@@ -162,6 +162,10 @@ final class Router {
         spec.band()
                 .bounds()
                 .forEach(bound -> parts.add(new Key.Part(bound.columns().on(side), false)));
+        if (spec.filtered()) {
+            // Equal ranks may stand for several values, and the value itself leads the order of ties.
+            parts.add(new Key.Part(spec.band().ties().parts().get(0).column(), false));
+        }
         KeyGroups groups = KeyGroups.of(new Both<>(rows, rows), Both.of(each -> new Key(parts)), spec.hash());
         KeyGroups.Members members = groups.members().left();
         for (int group = 0; group < groups.count(); group++) {

@@ -21,12 +21,22 @@ import java.util.List;
  * @param asOf whether a left row pairs only with its nearest partner: of all that pass the condition, the one whose
  *     value in the first bound is closest to its own
  * @param ties which of several equally near partners that is
- * @param filtersOnlyEndless whether the join's filter can reject a pair within the band only if one of the pair's
- *     values in the second bound is {@code Long.MIN_VALUE} or {@code Long.MAX_VALUE}
  */
-public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, boolean filtersOnlyEndless)
-        implements Serializable {
+public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, Rejects rejects) implements Serializable {
     public static final Band NONE = new Band(List.of());
+
+    /** Which pairs within the band the join's filter can reject. */
+    public enum Rejects {
+        /**
+         * Only those that are {@linkplain #isTie tied} in a bound. The band is then on the ranks of values that need not
+         * fit a long, and the filter compares the values themselves. In an as-of join, the first bound's value also leads
+         * the order of ties.
+         */
+        TIES,
+        /** Those, and pairs with {@code Long.MIN_VALUE} or {@code Long.MAX_VALUE} in the second bound. */
+        TIES_AND_ENDLESS,
+        ANY
+    }
 
     public Band {
         if (bounds.size() > 2) {
@@ -36,7 +46,7 @@ public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, boolean filt
 
     /** A band in which a row pairs with all its partners. */
     public Band(List<Bound> bounds) {
-        this(bounds, false, new TieOrder(List.of()), false);
+        this(bounds, false, new TieOrder(List.of()), Rejects.ANY);
     }
 
     /**
@@ -52,6 +62,15 @@ public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, boolean filt
         public boolean holds(Side side, long value, long otherValue) {
             return value == otherValue ? !strict : (value < otherValue) == (side == lesser);
         }
+    }
+
+    /** Whether two ranks leave the order of their values open. An even rank is that of one value, and an odd one of several. */
+    public static boolean isTie(long rank, long other) {
+        return rank == other && isShared(rank);
+    }
+
+    public static boolean isShared(long rank) {
+        return (rank & 1) != 0;
     }
 
     public boolean exists() {

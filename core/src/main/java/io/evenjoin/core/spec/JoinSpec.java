@@ -132,6 +132,11 @@ public record JoinSpec(
         return filtered || band.exists();
     }
 
+    /** Whether the filter does more than settle the band's ties, so that the band does not tell how many pairs pass. */
+    public boolean hasOpenFilter() {
+        return filtered && band.rejects() != Band.Rejects.TIES;
+    }
+
     /** Whether it only matters if a key exists on the right, as in a semi or anti join without a condition. */
     public boolean asksOnlyExistence() {
         return !type.emitsPairs() && !conditional();
@@ -142,7 +147,7 @@ public record JoinSpec(
      * rows.
      */
     public boolean isPlainAsOf() {
-        return band.asOf() && !filtered;
+        return band.asOf() && !hasOpenFilter();
     }
 
     /**
@@ -150,7 +155,9 @@ public record JoinSpec(
      * others.
      */
     public boolean dropsRepeats(Side side) {
-        return side == Side.RIGHT && (asksOnlyExistence() || isPlainAsOf());
+        return side == Side.RIGHT
+                && (asksOnlyExistence()
+                        || (isPlainAsOf() && (!filtered || band.bounds().size() == 1)));
     }
 
     /**
@@ -164,7 +171,7 @@ public record JoinSpec(
 
     /** Whether the work grows with the pairs. Without a filter, a semi or anti join stops at a row's first partner. */
     public boolean visitsPairs() {
-        return type.emitsPairs() || filtered;
+        return type.emitsPairs() || hasOpenFilter();
     }
 
     /** Whether a product of this size is packed, that is, output as its two sides. All its pairs must match. */

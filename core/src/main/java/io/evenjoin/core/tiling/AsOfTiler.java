@@ -65,7 +65,7 @@ final class AsOfTiler {
         this.counts = counts;
         this.key = key;
         band = spec.band();
-        knowsMatches = (!spec.filtered() || band.filtersOnlyEndless()) && counts.isOneKey(key.hash());
+        knowsMatches = (!spec.filtered() || band.rejects() != Band.Rejects.ANY) && counts.isOneKey(key.hash());
         isReduced = counts.routes().isReduced(key.hash());
     }
 
@@ -186,18 +186,22 @@ final class AsOfTiler {
                         hardest.length == 1 || (allPassSecondBound(block, hardest[1]) && !mayBeFiltered(block)))
                 .flatMapToLong(block -> LongStream.of(
                         block.bandStats().least()[0], block.bandStats().greatest()[0]))
-                .filter(value -> first.holds(RIGHT, value, hardest[0]))
+                .filter(value -> surelyHolds(first, value, hardest[0]))
                 .reduce(first.lesser() == RIGHT ? Math::max : Math::min);
     }
 
     private boolean mayBeFiltered(ShuffleBlock block) {
-        return spec.filtered()
+        return spec.hasOpenFilter()
                 && (block.bandStats().least()[1] == Long.MIN_VALUE
                         || block.bandStats().greatest()[1] == Long.MAX_VALUE);
     }
 
     private boolean allPassSecondBound(ShuffleBlock right, long leftValue) {
         Band.Bound second = band.bounds().get(1);
-        return second.holds(RIGHT, BandTiler.best(right, 1, second.lesser() != RIGHT), leftValue);
+        return surelyHolds(second, BandTiler.best(right, 1, second.lesser() != RIGHT), leftValue);
+    }
+
+    private boolean surelyHolds(Band.Bound bound, long rightValue, long leftValue) {
+        return bound.holds(RIGHT, rightValue, leftValue) && !(spec.filtered() && Band.isTie(rightValue, leftValue));
     }
 }

@@ -136,7 +136,8 @@ final class BandTiler {
 
     /**
      * Returns the right blocks that are needed. A semi or anti join with just one inequality needs only the block with
-     * the most extreme value: a left row that matches any row matches that one.
+     * the most extreme value: a left row that matches any row matches that one. If it is a rank that several values
+     * share, any block with that rank may have the value.
      */
     private List<ShuffleBlock> neededOnRight(KeyCount key, List<ShuffleBlock> right) {
         if (spec.visitsPairs() || band.bounds().size() > 1 || !counts.isOneKey(key.hash())) {
@@ -144,7 +145,13 @@ final class BandTiler {
         }
         boolean lesser = band.bounds().get(0).lesser() == RIGHT;
         Comparator<ShuffleBlock> ascending = Comparator.comparingLong(block -> best(block, 0, lesser));
-        return List.of(lesser ? Collections.min(right, ascending) : Collections.max(right, ascending));
+        ShuffleBlock extreme = lesser ? Collections.min(right, ascending) : Collections.max(right, ascending);
+        long value = best(extreme, 0, lesser);
+        return spec.filtered() && Band.isShared(value)
+                ? right.stream()
+                        .filter(block -> best(block, 0, lesser) == value)
+                        .toList()
+                : List.of(extreme);
     }
 
     private boolean needsRepartitioning() {

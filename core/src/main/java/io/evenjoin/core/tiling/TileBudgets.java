@@ -34,7 +34,7 @@ public record TileBudgets(JoinSpec spec, TaskLimits limits) {
      * estimated to.
      */
     public static Volume expectedOutput(JoinSpec spec, Both<RowStats> rows, double pairs) {
-        if (spec.filtered() || !spec.type().emitsPairs()) {
+        if (spec.hasOpenFilter() || !spec.type().emitsPairs()) {
             return Volume.NONE;
         }
         return isPacked(spec, rows) ? rows.left().plus(rows.right()).volume() : RowStats.output(rows, pairs);
@@ -48,7 +48,7 @@ public record TileBudgets(JoinSpec spec, TaskLimits limits) {
         }
         Chunks planned = spec.conditional() ? tile.withBudget(budget(cost, tile.fetch(), expected)) : tile;
         return List.of(
-                spec.filtered()
+                spec.hasOpenFilter()
                         ? Task.ofGuessed(planned, new Volume(cost.pairs(), 0), cost.locations())
                         : Task.of(planned, expected, cost.locations()));
     }

@@ -37,9 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AsOfTest {
     private static final double BOUND = 2.0;
     private static final KeySet COLD = KeySet.plain(20_000, 1, 1);
-    private static final Condition[] BANDED = Stream.of(Condition.values())
-            .filter(condition -> condition.band().exists())
-            .toArray(Condition[]::new);
+    private static final Condition[] BANDED = Condition.banded();
 
     @TempDir
     Path spills;

@@ -5,13 +5,17 @@ import static io.evenjoin.core.batch.Side.RIGHT;
 import static io.evenjoin.core.simulation.Row.END;
 import static io.evenjoin.core.simulation.Row.TIME;
 
+import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.spec.Band;
+import io.evenjoin.core.spec.TieOrder;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The part of the ON clause that reads both sides: a band that the join understands, a filter that it does not, or both. */
 enum Condition {
@@ -33,9 +37,19 @@ enum Condition {
     /** Every other right row passes. */
     BEFORE_AND_FILTER,
     /** Few right rows pass, and other ones for each left row. */
-    BEFORE_AND_NEAR;
+    BEFORE_AND_NEAR,
+    /** The times are ranks. Of rows with the same odd one, the place says which is earlier. */
+    RANKED_BEFORE,
+    RANKED_WINDOW;
 
-    /** Those that any join may draw. The last three are only for as-of joins, so that the others' seeds keep their cases. */
+    /** Those with a band that as-of joins draw. */
+    static Condition[] banded() {
+        return Arrays.stream(values(), 0, RANKED_BEFORE.ordinal())
+                .filter(condition -> condition.band().exists())
+                .toArray(Condition[]::new);
+    }
+
+    /** Those that any join may draw. The later ones have tests of their own, so that the others' seeds keep their cases. */
     static Condition[] usual() {
         return Arrays.copyOf(values(), WINDOW_UNLESS_ENDLESS.ordinal());
     }
@@ -55,19 +69,46 @@ enum Condition {
             case WINDOW_AND_NEAR -> LEFT_IN_WINDOW.holds(left, right) && NEAR.holds(left, right);
             case WINDOW_UNLESS_ENDLESS ->
                 LEFT_IN_WINDOW.holds(left, right) && neitherIsEndless(left.time(), right.end());
+            case RANKED_BEFORE -> isAtMost(left.time(), left.place(), right.time(), right.place());
+            case RANKED_WINDOW ->
+                isAtMost(right.time(), right.place(), left.time(), left.place())
+                        && isAtMost(left.time(), left.place(), right.end(), right.place() + 3);
         };
     }
 
+    boolean isRanked() {
+        return this == RANKED_BEFORE || this == RANKED_WINDOW;
+    }
+
+    /** The order of an as-of join's ties. Under ranks, the place leads it. */
+    TieOrder ties() {
+        TieOrder.Part place = new TieOrder.Part(Row.PLACE, TieOrder.Values.INTEGER, this == RANKED_WINDOW, false);
+        return new TieOrder(Stream.concat(Stream.of(place).filter(any -> isRanked()), Row.TIES.parts().stream())
+                .toList());
+    }
+
+    Comparator<Row> byTies() {
+        int sign = this == RANKED_WINDOW ? -1 : 1;
+        return isRanked()
+                ? Comparator.comparingLong((Row row) -> sign * row.place()).thenComparing(Row.BY_TIES)
+                : Row.BY_TIES;
+    }
+
     Band band() {
-        return new Band(
-                switch (this) {
-                    case NONE, FILTER, FILTER_THAT_NONE_PASS, NEAR -> List.of();
-                    case BEFORE, BEFORE_AND_FILTER, BEFORE_AND_NEAR -> List.of(bound(LEFT, TIME, TIME, true));
-                    case LEFT_IN_WINDOW, WINDOW_AND_FILTER, WINDOW_AND_NEAR, WINDOW_UNLESS_ENDLESS ->
-                        List.of(bound(RIGHT, TIME, TIME, false), bound(LEFT, TIME, END, false));
-                    case RIGHT_IN_WINDOW -> List.of(bound(RIGHT, END, TIME, true), bound(LEFT, TIME, TIME, true));
-                    case OVERLAP -> List.of(bound(LEFT, TIME, END, false), bound(RIGHT, END, TIME, true));
-                });
+        Band.Rejects rejects = this == WINDOW_UNLESS_ENDLESS ? Band.Rejects.TIES_AND_ENDLESS : Band.Rejects.ANY;
+        return new Band(bounds(), false, Band.NONE.ties(), isRanked() ? Band.Rejects.TIES : rejects);
+    }
+
+    private List<Band.Bound> bounds() {
+        return switch (this) {
+            case NONE, FILTER, FILTER_THAT_NONE_PASS, NEAR -> List.of();
+            case BEFORE, BEFORE_AND_FILTER, BEFORE_AND_NEAR -> List.of(bound(LEFT, TIME, TIME, true));
+            case LEFT_IN_WINDOW, WINDOW_AND_FILTER, WINDOW_AND_NEAR, WINDOW_UNLESS_ENDLESS, RANKED_WINDOW ->
+                List.of(bound(RIGHT, TIME, TIME, false), bound(LEFT, TIME, END, false));
+            case RANKED_BEFORE -> List.of(bound(LEFT, TIME, TIME, false));
+            case RIGHT_IN_WINDOW -> List.of(bound(RIGHT, END, TIME, true), bound(LEFT, TIME, TIME, true));
+            case OVERLAP -> List.of(bound(LEFT, TIME, END, false), bound(RIGHT, END, TIME, true));
+        };
     }
 
     boolean isFiltered() {
@@ -76,6 +117,7 @@ enum Condition {
                 || this == WINDOW_AND_FILTER
                 || this == BEFORE_AND_FILTER
                 || this == WINDOW_UNLESS_ENDLESS
+                || isRanked()
                 || readsPlaces();
     }
 
@@ -87,8 +129,8 @@ enum Condition {
             int column = readsPlaces() ? Row.PLACE : Row.ID;
             long leftValue = Row.valueAt(pairs.left(), column, left);
             long rightValue = Row.valueAt(pairs.right(), column, right);
-            boolean passes = this == WINDOW_UNLESS_ENDLESS
-                    ? neitherIsEndless(Row.valueAt(pairs.left(), TIME, left), Row.valueAt(pairs.right(), END, right))
+            boolean passes = ordinal() >= RANKED_BEFORE.ordinal() || this == WINDOW_UNLESS_ENDLESS
+                    ? holds(rowAt(pairs.left(), left), rowAt(pairs.right(), right))
                     : readsPlaces() ? areNear(leftValue, rightValue) : passes(leftValue, rightValue);
             if (passes) {
                 pairs.leftRows()[kept] = left;
@@ -96,6 +138,21 @@ enum Condition {
             }
         }
         return kept;
+    }
+
+    private static Row rowAt(Batch batch, int row) {
+        return new Row(
+                0L,
+                0,
+                (int) Row.valueAt(batch, Row.ID, row),
+                Row.valueAt(batch, TIME, row),
+                Row.valueAt(batch, END, row),
+                Row.valueAt(batch, Row.PLACE, row),
+                0);
+    }
+
+    private static boolean isAtMost(long rank, long place, long otherRank, long otherPlace) {
+        return rank == otherRank ? rank % 2 == 0 || place <= otherPlace : rank < otherRank;
     }
 
     private boolean readsPlaces() {

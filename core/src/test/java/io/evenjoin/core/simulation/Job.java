@@ -75,7 +75,10 @@ record Job(
                 Both.of(side -> Row.key(nullsEqual)),
                 asOf
                         ? new Band(
-                                condition.band().bounds(), true, Row.TIES, condition == Condition.WINDOW_UNLESS_ENDLESS)
+                                condition.band().bounds(),
+                                true,
+                                condition.ties(),
+                                condition.band().rejects())
                         : condition.band(),
                 condition.isFiltered(),
                 tuning,
@@ -133,7 +136,7 @@ record Job(
         Band.Bound first = condition.band().bounds().get(0);
         Comparator<Row> byTime = Comparator.comparingLong(first.columns().right() == Row.TIME ? Row::time : Row::end);
         return partners
-                .min((first.lesser() == Side.RIGHT ? byTime.reversed() : byTime).thenComparing(Row.BY_TIES))
+                .min((first.lesser() == Side.RIGHT ? byTime.reversed() : byTime).thenComparing(condition.byTies()))
                 .stream();
     }
 

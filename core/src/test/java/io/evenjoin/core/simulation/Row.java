@@ -66,6 +66,10 @@ record Row(Long key, long collider, int id, long time, long end, long place, int
         this(key, collider, id, time, end, time, 0);
     }
 
+    Row at(long other) {
+        return new Row(key, collider, id, time, end, other, width);
+    }
+
     static Key key(boolean nullsEqual) {
         return new Key(List.of(new Key.Part(0, nullsEqual), new Key.Part(1, false), new Key.Part(2, false)));
     }

@@ -7,6 +7,7 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.spark.nested.NestedType;
+import io.evenjoin.spark.rows.ValueEncoding;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.CatalystRules;
 import io.evenjoin.storage.packed.PackedLayout;
@@ -61,7 +62,7 @@ public final class ParquetLayouts {
         for (int i = 0; i < nullable.length; i++) {
             DataType type = nullable[i].dataType();
             ResultColumn column = columns.get(i);
-            if (isFlat(type)) {
+            if (isFlat(type) || ValueEncoding.of(type) == ValueEncoding.NANOS) {
                 fields.add(new ResultField.Flat(column));
             } else if (firstLeaves.contains(column)) {
                 fields.add(new ResultField.Leaves(column, new NestedType(type).presenceParts()));

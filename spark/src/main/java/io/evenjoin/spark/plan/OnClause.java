@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.core.spec.TieOrder;
 import io.evenjoin.spark.band.AsOf;
 import io.evenjoin.spark.band.BandFinder;
 import io.evenjoin.spark.band.Inequality;
@@ -93,14 +94,15 @@ public final class OnClause {
     }
 
     /**
-     * Whether it has keys, and otherwise only one-sided predicates and a single candidate band, so that no residual is
-     * left.
+     * Whether it has keys, and otherwise only one-sided predicates and a single candidate band, so that the residual at
+     * most settles its ties.
      */
     public boolean isKeysAndBand() {
         BandFinder bands = bands();
+        List<Inequality> band = bands.candidates().get(0);
         return hasKeys()
                 && bands.candidates().size() == 1
-                && bands.residual(bands.candidates().get(0)).isEmpty();
+                && (bands.residual(band).isEmpty() || bands.rejects(band) == Band.Rejects.TIES);
     }
 
     /** Whether it asks more than equal keys. */
@@ -137,14 +139,17 @@ public final class OnClause {
 
     /** The same with one of the {@link #bands}. */
     public Operands operands(JoinType type, Both<LongAccumulator> errors, List<Inequality> band) {
-        Both<SideLayout> layouts = layouts(band, errors);
-        List<Band.Bound> bounds = bounds(band, layouts);
+        Both<SideLayout> ofBand = layouts(band, errors);
+        Optional<Expression> exact = asOf.filter(any -> band.get(0).mayTie())
+                .map(marker -> withoutErrors(marker.rightValue(band.get(0)), Side.RIGHT, errors));
+        Both<SideLayout> layouts =
+                new Both<>(ofBand.left(), exact.map(ofBand.right()::with).orElse(ofBand.right()));
+        TieOrder ties = asOf.map(marker -> marker.tieOrder(layouts.right(), band.get(0), exact))
+                .orElse(Band.NONE.ties());
         return new Operands(
                 type,
                 layouts,
-                asOf.map(marker -> new Band(
-                                bounds, true, marker.tieOrder(inputs.right()), bands().filtersOnlyEndless(band)))
-                        .orElseGet(() -> new Band(bounds)),
+                new Band(bounds(band, layouts), isAsOf(), ties, bands().rejects(band)),
                 bands().residual(band),
                 errors.left());
     }
@@ -164,8 +169,12 @@ public final class OnClause {
                 hasOneSided ? Optional.of(guarded(TRUE, side, errors)) : Optional.empty(),
                 inequalities.stream()
                         .map(bound -> bound.values().on(side))
-                        .map(value -> Infallible.apply(value) ? value : guarded(value, side, errors))
+                        .map(value -> withoutErrors(value, side, errors))
                         .toList()));
+    }
+
+    private Expression withoutErrors(Expression value, Side side, Both<LongAccumulator> errors) {
+        return Infallible.apply(value) ? value : guarded(value, side, errors);
     }
 
     /** The inequalities from which these layouts were made, as bounds on their columns. */

@@ -3,6 +3,8 @@ package io.evenjoin.spark.rows;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.NanoBytes;
+import io.evenjoin.spark.shim.NanoTimes;
 import java.util.List;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.BoundReference;
@@ -105,6 +107,10 @@ public final class ColumnFiller {
                                 .toJavaBigDecimal()
                                 .unscaledValue()
                                 .toByteArray());
+            case NANOS -> {
+                Object time = NanoTimes.in(row, ordinal, type);
+                NanoBytes.append(bytes, NanoTimes.micros(time), NanoTimes.nanos(time));
+            }
             case OPAQUE -> {
                 UnsafeRow value = asOpaque.apply(row);
                 append(bytes, value.getBaseObject(), value.getBaseOffset(), value.getSizeInBytes());

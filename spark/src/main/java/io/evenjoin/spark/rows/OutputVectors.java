@@ -6,13 +6,16 @@ import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.NanoBytes;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.RowPairs;
+import io.evenjoin.spark.shim.NanoTimes;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.types.DataType;
@@ -51,7 +54,7 @@ public final class OutputVectors {
     }
 
     /** One column of one side, at some positions. */
-    private static final class Vector extends ColumnVector {
+    private static class Vector extends ColumnVector {
         private final Side side;
         private final int ordinal;
         private int[] positions;
@@ -60,11 +63,20 @@ public final class OutputVectors {
         private boolean[] nulls;
         private Column column;
         private long[] longs;
+        private final Vector timeParts;
 
         Vector(Attribute attribute, Both<SideLayout> layouts) {
             super(attribute.dataType());
             side = ordinalIn(layouts.left(), attribute) >= 0 ? Side.LEFT : Side.RIGHT;
             ordinal = ordinalIn(layouts.on(side), attribute);
+            timeParts = NanoTimes.is(attribute.dataType()) ? new TimeParts(this) : null;
+        }
+
+        private Vector(Vector parent) {
+            super(parent.dataType());
+            side = parent.side;
+            ordinal = parent.ordinal;
+            timeParts = null;
         }
 
         private static int ordinalIn(SideLayout layout, Attribute attribute) {
@@ -177,10 +189,34 @@ public final class OutputVectors {
 
         @Override
         public ColumnVector getChild(int child) {
-            throw new UnsupportedOperationException("not nested");
+            return Objects.requireNonNull(timeParts, "not nested");
         }
 
         @Override
         public void close() {}
+    }
+
+    /** Both children through which Spark reads a time in nanoseconds: a long of microseconds, and a short of the rest. */
+    private static final class TimeParts extends Vector {
+        private final Vector times;
+
+        TimeParts(Vector times) {
+            super(times);
+            this.times = times;
+        }
+
+        @Override
+        public long getLong(int row) {
+            BytesColumn values = (BytesColumn) times.column;
+            int position = times.positions[row];
+            return NanoBytes.micros(values.bytes(), values.offsets()[position], values.length(position));
+        }
+
+        @Override
+        public short getShort(int row) {
+            BytesColumn values = (BytesColumn) times.column;
+            int position = times.positions[row];
+            return (short) NanoBytes.nanos(values.bytes(), values.offsets()[position], values.length(position));
+        }
     }
 }

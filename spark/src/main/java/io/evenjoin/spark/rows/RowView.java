@@ -7,8 +7,6 @@ import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.result.RowPairs;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -107,9 +105,9 @@ public final class RowView {
             case BINARY -> Arrays.copyOfRange(bytes, from, from + length);
             case WIDE_DECIMAL -> {
                 DecimalType type = (DecimalType) types[ordinal];
-                BigDecimal value = new BigDecimal(new BigInteger(bytes, from, length), type.scale());
-                yield Decimal.apply(value, type.precision(), type.scale());
+                yield StoredValues.decimal(bytes, from, length, type.precision(), type.scale());
             }
+            case NANOS -> StoredValues.time(bytes, from, length);
             case OPAQUE -> {
                 opaque.pointTo(bytes, (long) Platform.BYTE_ARRAY_OFFSET + from, length);
                 yield opaque.get(0, types[ordinal]);
@@ -127,7 +125,7 @@ public final class RowView {
             case LONG -> new MutableLong();
             case FLOAT -> new MutableFloat();
             case DOUBLE -> new MutableDouble();
-            case DECIMAL, WIDE_DECIMAL, STRING, BINARY, OPAQUE -> new MutableAny();
+            case DECIMAL, WIDE_DECIMAL, NANOS, STRING, BINARY, OPAQUE -> new MutableAny();
         };
     }
 }

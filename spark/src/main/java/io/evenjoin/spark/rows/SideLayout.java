@@ -58,6 +58,13 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
         return indexOf(value, columns);
     }
 
+    /** The same layout with one more column, unless it has that. */
+    public SideLayout with(Expression value) {
+        List<Expression> columns = columns();
+        columnFor(value, columns);
+        return new SideLayout(scanned, List.copyOf(columns.subList(scanned.size(), columns.size())), key, namedParts);
+    }
+
     /** Where an expression is among some columns, or -1. */
     public static int indexOf(Expression expression, List<? extends Expression> columns) {
         return IntStream.range(0, columns.size())
@@ -114,14 +121,28 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
         return keysAnd(key.required().stream().map(columns()::get).toList());
     }
 
+    /** The same key and scanned columns, without the values of the band. */
+    public SideLayout withoutBand() {
+        return sameKey(scanned, List.of());
+    }
+
     private SideLayout keysAnd(List<Expression> required) {
-        List<Expression> parts =
-                key.parts().stream().map(part -> columns().get(part.column())).toList();
-        return of(
+        List<Expression> parts = keyParts();
+        return sameKey(
                 scanned.stream()
                         .filter(column -> isUsedBy(parts, column) || isUsedBy(required, column))
                         .toList(),
-                parts,
+                required);
+    }
+
+    private List<Expression> keyParts() {
+        return key.parts().stream().map(part -> columns().get(part.column())).toList();
+    }
+
+    private SideLayout sameKey(List<Attribute> columns, List<Expression> required) {
+        return of(
+                columns,
+                keyParts(),
                 key.parts().stream().map(Key.Part::nullsEqual).toList(),
                 namedParts,
                 required);

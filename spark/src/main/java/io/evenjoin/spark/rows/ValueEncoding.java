@@ -1,6 +1,7 @@
 package io.evenjoin.spark.rows;
 
 import io.evenjoin.core.batch.ColumnType;
+import io.evenjoin.spark.shim.NanoTimes;
 import java.util.List;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.types.PhysicalBinaryType;
@@ -29,6 +30,8 @@ public enum ValueEncoding {
     DOUBLE(ColumnType.LONG, PhysicalDoubleType.class),
     DECIMAL(ColumnType.LONG, Void.class),
     WIDE_DECIMAL(ColumnType.BYTES, Void.class),
+    /** See {@link io.evenjoin.core.batch.NanoBytes}. */
+    NANOS(ColumnType.BYTES, Void.class),
     STRING(ColumnType.BYTES, PhysicalStringType.class),
     BINARY(ColumnType.BYTES, PhysicalBinaryType.class),
     /** Anything else: the bytes of an UnsafeRow with that one field. */
@@ -45,6 +48,9 @@ public enum ValueEncoding {
     public static ValueEncoding of(DataType type) {
         if (stored(type) instanceof DecimalType decimal) {
             return decimal.precision() <= Decimal.MAX_LONG_DIGITS() ? DECIMAL : WIDE_DECIMAL;
+        }
+        if (NanoTimes.is(stored(type))) {
+            return NANOS;
         }
         PhysicalDataType physical = PhysicalDataType.apply(stored(type));
         for (ValueEncoding encoding : values()) {

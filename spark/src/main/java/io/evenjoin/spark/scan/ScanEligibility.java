@@ -3,6 +3,7 @@ package io.evenjoin.spark.scan;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import io.evenjoin.spark.nested.NestedType;
+import io.evenjoin.spark.shim.NanoTimes;
 import io.evenjoin.storage.nested.EntryFormat;
 import io.evenjoin.storage.scan.ChunkPrefetcher;
 import io.evenjoin.storage.scan.Footer;
@@ -180,6 +181,7 @@ record ScanEligibility(
                         || rebases(DataSourceUtils.int96RebaseSpec(properties, int96RebaseMode), column, footer);
             case BOOLEAN, TINYINT, SMALLINT, INT, BIGINT, FLOAT, DOUBLE, DECIMAL, TIMESTAMP_NTZ, STRING, BINARY ->
                 false;
+            case TIMESTAMP_NANOS, TIMESTAMP_NTZ_NANOS -> false;
         };
     }
 
@@ -216,6 +218,7 @@ record ScanEligibility(
                 .filter(part -> EntryFormat.fits(
                         part.path().maxRepetition(), part.path().maxDefinition()))
                 .flatMap(part -> column(DataTypes.createStructField(field.name(), part.valueType(), true))
+                        .filter(leaf -> !leaf.isNanos())
                         .map(leaf -> leaf.at(part.path()))
                         .stream())
                 .toList();
@@ -225,6 +228,10 @@ record ScanEligibility(
     static Optional<ScanColumn> column(StructField field) {
         if (field.dataType() instanceof DecimalType decimal) {
             return Optional.of(new ScanColumn(field.name(), Kind.DECIMAL, decimal.precision(), decimal.scale()));
+        }
+        if (NanoTimes.hasAllDigits(field.dataType())) {
+            Kind kind = NanoTimes.isInstant(field.dataType()) ? Kind.TIMESTAMP_NANOS : Kind.TIMESTAMP_NTZ_NANOS;
+            return Optional.of(new ScanColumn(field.name(), kind));
         }
         return Optional.ofNullable(field.dataType() instanceof StringType ? Kind.STRING : KINDS.get(field.dataType()))
                 .map(kind -> new ScanColumn(field.name(), kind));

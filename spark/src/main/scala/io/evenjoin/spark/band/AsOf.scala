@@ -2,12 +2,13 @@ package io.evenjoin.spark.band
 
 import io.evenjoin.core.spec.TieOrder
 import io.evenjoin.core.spec.TieOrder.Values
-import io.evenjoin.spark.rows.ValueEncoding
+import io.evenjoin.spark.rows.{SideLayout, ValueEncoding}
 import io.evenjoin.spark.shim.SinceSpark40
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.types.DataType
 
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 
 /**
  * Marks the conjunct by which a join is an as-of join: a left row keeps only the partner that is nearest in this
@@ -25,15 +26,23 @@ final case class AsOf(inequality: Expression, ties: Seq[SortOrder]) extends Pred
 
   override def sql: String = s"AS OF ${inequality.sql}"
 
+  /** The operand of the right side. */
+  def rightValue(bound: Inequality): Expression = inequality match {
+    case Ordered(lesser, greater, _) => bound.lesser.of(greater, lesser)
+    case _ => throw new IllegalStateException(s"$inequality is no inequality")
+  }
+
   /**
    * The whole order of ties, over the columns of the right side's batches. Those that have no order in SQL come last,
    * by their bytes.
+   *
+   * @param exact the column with the [[rightValue]], if rows with other values can tie in the bound
    */
-  def tieOrder(columns: java.util.List[Attribute]): TieOrder = {
-    val all = columns.asScala.toList
-    val greatestFirst = all.sortBy(column => !AsOf.canOrder(column.dataType)).map(SortOrder(_, Descending))
-    new TieOrder(new java.util.ArrayList((ties ++ greatestFirst).map { order =>
-      val column = all.indexWhere(_.semanticEquals(order.child))
+  def tieOrder(layout: SideLayout, bound: Inequality, exact: java.util.Optional[Expression]): TieOrder = {
+    val nearestFirst = exact.toScala.toList.map(SortOrder(_, bound.lesser.of[SortDirection](Ascending, Descending)))
+    val greatestFirst = layout.scanned.asScala.toList.sortBy(column => !AsOf.canOrder(column.dataType)).map(SortOrder(_, Descending))
+    new TieOrder(new java.util.ArrayList((nearestFirst ++ ties ++ greatestFirst).map { order =>
+      val column = SideLayout.indexOf(order.child, layout.columns)
       new TieOrder.Part(column, AsOf.valuesOf(order.dataType), !order.isAscending, order.nullOrdering == NullsFirst)
     }.asJava))
   }
@@ -52,7 +61,7 @@ object AsOf {
   private def valuesOf(dataType: DataType): Values = ValueEncoding.of(dataType) match {
     case ValueEncoding.FLOAT => Values.FLOAT
     case ValueEncoding.DOUBLE => Values.DOUBLE
-    case ValueEncoding.WIDE_DECIMAL => Values.WIDE_INTEGER
+    case ValueEncoding.WIDE_DECIMAL | ValueEncoding.NANOS => Values.WIDE_INTEGER
     case ValueEncoding.STRING | ValueEncoding.BINARY | ValueEncoding.OPAQUE => Values.BYTES
     case ValueEncoding.BOOLEAN | ValueEncoding.BYTE | ValueEncoding.SHORT | ValueEncoding.INT | ValueEncoding.LONG | ValueEncoding.DECIMAL =>
       Values.INTEGER

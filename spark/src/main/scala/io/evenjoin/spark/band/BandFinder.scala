@@ -1,6 +1,7 @@
 package io.evenjoin.spark.band
 
 import io.evenjoin.core.batch.Side
+import io.evenjoin.core.spec.Band.Rejects
 import io.evenjoin.spark.rows.Expressions
 import org.apache.spark.sql.catalyst.expressions.Expression
 
@@ -38,9 +39,16 @@ final class BandFinder(conjuncts: java.util.List[Expression], asOf: java.util.Op
   def residual(band: java.util.List[Inequality]): java.util.List[Expression] = new java.util.ArrayList(
     implied.collect { case (conjunct, found) if !found.areEquivalent || !found.bounds.forall(band.contains) => conjunct }.asJava)
 
-  /** Whether the residual rejects only pairs in which a row has an endless window in the band's second bound. */
-  def filtersOnlyEndless(band: java.util.List[Inequality]): Boolean = band.size == 2 && implied.forall { case (conjunct, found) =>
-    !residual(band).contains(conjunct) || (found.closeness == ImpliedBounds.EquivalentUnlessEndless && found.bounds == Seq(band.get(1)))
+  /** Which pairs within a band the residual can reject. */
+  def rejects(band: java.util.List[Inequality]): Rejects = {
+    val open = implied.map(_._2).filterNot { found =>
+      found.closeness.rank <= ImpliedBounds.EquivalentUnlessTied.rank && found.bounds.forall(band.contains)
+    }
+    def isEndless(found: ImpliedBounds) = found.closeness == ImpliedBounds.EquivalentUnlessEndless && found.bounds == Seq(band.get(1))
+    if (band.isEmpty) Rejects.ANY
+    else if (open.isEmpty) Rejects.TIES
+    else if (band.size == 2 && open.forall(isEndless)) Rejects.TIES_AND_ENDLESS
+    else Rejects.ANY
   }
 
   /** Scores how likely two bounds are to delimit the same range. */

@@ -1,7 +1,9 @@
 package io.evenjoin.spark.band
 
+import java.math.{BigDecimal => JavaDecimal}
 import java.util.Locale
 
+import io.evenjoin.spark.shim.NanoTimes
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.util.DateTimeConstants._
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
@@ -13,16 +15,18 @@ import org.apache.spark.sql.types._
  * can tell.
  *
  * @param limit the greatest magnitude of a difference of safe operands
- * @param result Spark's result for an exact difference. For doubles, a difference is given by its bits, and its sign.
+ * @param result Spark's result for an exact difference
  * @param mayWrap whether unsafe operands can give a wrong result, as opposed to an error
+ * @param isFloating whether a difference is given as a double, by its bits and its sign. So are those of doubles, and
+ *     of decimals that do not fit a long.
  */
 final case class Difference(
     minuend: Difference.Operand,
     subtrahend: Difference.Operand,
     limit: Long,
     result: Long => Literal,
-    mayWrap: Boolean) {
-  def isFloating: Boolean = minuend.number.dataType == DoubleType
+    mayWrap: Boolean,
+    isFloating: Boolean = false) {
 
   /** Whether Spark's result is the exact difference for all operands. */
   def isAlwaysExact: Boolean = !isFloating && minuend.unsafe.isEmpty && subtrahend.unsafe.isEmpty
@@ -76,14 +80,27 @@ object Difference {
       case (DoubleType, _, _) =>
         def operand(value: Expression) = Operand(value, value, unlessSmall(value)(GreaterThan(Abs(value), Literal(Double.MaxValue))))
         val limit = java.lang.Double.doubleToLongBits(Double.PositiveInfinity)
-        Difference(operand(a), operand(b), limit, bits => Literal(asDouble(bits)), mayWrap = true)
-      case (result: DecimalType, x: DecimalType, y: DecimalType) if result.precision <= Decimal.MAX_LONG_DIGITS && x.scale == y.scale =>
+        Difference(operand(a), operand(b), limit, bits => Literal(asDouble(bits)), mayWrap = true, isFloating = true)
+      case (result: DecimalType, x: DecimalType, y: DecimalType) if x.precision.max(y.precision) <= Decimal.MAX_LONG_DIGITS && x.scale == y.scale =>
         def operand(value: Expression) = Operand(value, value, None)
-        val limit = BigInt(10).pow(result.precision).toLong - 1
-        def literal(unscaled: Long) = Literal(Decimal(unscaled, result.precision, result.scale), result)
-        Difference(operand(a), operand(b), limit, literal, mayWrap = false)
+        val limit = 2 * BigInt(10).pow(x.precision.max(y.precision)).toLong
+        Difference(operand(a), operand(b), limit, unscaled => decimal(JavaDecimal.valueOf(unscaled, result.scale), result), mayWrap = false)
+      case (result: DecimalType, _: DecimalType, _: DecimalType) => ofWideDecimals(a, b, result)
     }
   }
+
+  /** Spark gives the result a digit more than its operands have, unless that would be more than 38. */
+  private def ofWideDecimals(a: Expression, b: Expression, result: DecimalType): Difference = {
+    def wholeDigits(kind: DataType) = kind.asInstanceOf[DecimalType].precision - kind.asInstanceOf[DecimalType].scale
+    val mayOverflow = Seq(a, b).exists(value => wholeDigits(value.dataType) >= wholeDigits(result))
+    val range = Math.pow(10, wholeDigits(result).toDouble)
+    def unsafe(number: Expression) = Or(LessThan(number, Literal(-0.03 * range)), GreaterThan(number, Literal(0.95 * range)))
+    def operand(value: Expression) = Operand(value, value, Some(unsafe(Cast(value, DoubleType))).filter(_ => mayOverflow))
+    val limit = java.lang.Double.doubleToLongBits(0.99 * range)
+    Difference(operand(a), operand(b), limit, bits => decimal(new JavaDecimal(asDouble(bits)), result), mayWrap = false, isFloating = true)
+  }
+
+  private def decimal(value: JavaDecimal, kind: DecimalType): Literal = Literal(Decimal(value, kind.precision, kind.scale), kind)
 
   private def ofIntegers(a: Expression, b: Expression, limit: Long, result: Long => Literal, mayWrap: Boolean): Difference = {
     def operand(value: Expression) = Operand(value, value, unlessSmall(value)(outsideSafeRange(value, limit)))
@@ -95,12 +112,17 @@ object Difference {
    * a fixed offset, it fails only on timestamps that are 292,000 years apart, and we compute those exactly.
    */
   private def ofTimestamps(a: Expression, b: Expression, zone: Option[String], result: Long => Literal): Option[Difference] = {
-    val clocksChange = a.dataType == TimestampType && !zone.exists(DateTimeUtils.getZoneId(_).getRules.isFixedOffset)
+    // Spark leaves out the nanoseconds.
+    def inMicros(value: Expression) =
+      if (!NanoTimes.is(value.dataType)) value
+      else Cast(value, if (NanoTimes.isInstant(value.dataType)) TimestampType else TimestampNTZType, zone)
+    val kind = inMicros(a).dataType
+    val clocksChange = kind == TimestampType && !zone.exists(DateTimeUtils.getZoneId(_).getRules.isFixedOffset)
     def operand(value: Expression) =
-      if (clocksChange) Operand(value, Cast(value, TimestampNTZType, zone), Some(outsideSafeRange(value, Long.MaxValue)))
-      else Operand(value, value, None)
+      if (clocksChange) Operand(value, Cast(inMicros(value), TimestampNTZType, zone), Some(outsideSafeRange(inMicros(value), Long.MaxValue)))
+      else Operand(value, inMicros(value), None)
     Some(Difference(operand(a), operand(b), Long.MaxValue, result, mayWrap = false))
-      .filter(_ => a.dataType == b.dataType && (a.dataType == TimestampType || a.dataType == TimestampNTZType))
+      .filter(_ => kind == inMicros(b).dataType && (kind == TimestampType || kind == TimestampNTZType))
   }
 
   /**

@@ -1,12 +1,14 @@
 package io.evenjoin.spark.band
 
+import java.math.RoundingMode
+
 import io.evenjoin.core.batch.Side
 import io.evenjoin.core.batch.Side.{LEFT, RIGHT}
 import io.evenjoin.spark.band.Difference.Operand
 import io.evenjoin.spark.band.Inequality.{asLong, call}
 import io.evenjoin.spark.rows.{Infallible, NullOnError}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.types.{DayTimeIntervalType, IntegerType, LongType}
+import org.apache.spark.sql.types.{DayTimeIntervalType, DecimalType, IntegerType, LongType}
 
 /**
  * Bounds that hold for every pair that passes a conjunct, or on which its subtraction overflows. The band then only
@@ -29,14 +31,15 @@ private object ImpliedBounds extends PredicateHelper {
   /** How well the bounds say what the conjunct does. The lower, the better. */
   sealed abstract class Closeness(val rank: Int)
   case object Equivalent extends Closeness(0)
-  case object EquivalentUnlessEndless extends Closeness(1)
-  case object Implied extends Closeness(2)
+  case object EquivalentUnlessTied extends Closeness(1)
+  case object EquivalentUnlessEndless extends Closeness(2)
+  case object Implied extends Closeness(3)
 
   def of(conjunct: Expression, sides: Sides): ImpliedBounds = conjunct match {
     case EqualTo(a, b) => ofAll(Seq(LessThanOrEqual(a, b), GreaterThanOrEqual(a, b)), sides)
     case either: Or => ImpliedBounds(ofAny(splitDisjunctivePredicates(either), sides), Implied)
     case _ =>
-      Inequality.of(conjunct, sides).map(bound => ImpliedBounds(Seq(bound), Equivalent))
+      Inequality.of(conjunct, sides).map(bound => ImpliedBounds(Seq(bound), if (bound.mayTie) EquivalentUnlessTied else Equivalent))
         .orElse(PassingRange.of(conjunct).flatMap(ofRange(_, sides)))
         .getOrElse(ImpliedBounds(ofVaryingLimit(conjunct, sides), Implied))
   }
@@ -48,25 +51,30 @@ private object ImpliedBounds extends PredicateHelper {
   private def ofRange(found: PassingRange, sides: Sides): Option[ImpliedBounds] =
     sides.ofOpposite(found.difference.minuend.value, found.difference.subtrahend.value).map { side =>
       val range = if (side == LEFT) found else found.negated
-      val bounds = range.least.map(offset(range.difference, RIGHT, _)) ++ range.greatest.map(offset(range.difference, LEFT, _))
+      val bounds = range.least.map(offset(range.difference, RIGHT, _, sides)) ++ range.greatest.map(offset(range.difference, LEFT, _, sides))
       val isTight = range.isSolid && bounds.nonEmpty && !range.difference.isFloating
       ImpliedBounds(bounds.toSeq, if (!isTight) Implied else if (range.difference.isAlwaysExact) Equivalent else EquivalentUnlessEndless)
     }
 
   /** The bound between a left minuend and the right subtrahend plus an offset. */
-  private def offset(difference: Difference, lesser: Side, by: Long): Inequality = {
+  private def offset(difference: Difference, lesser: Side, by: Long, sides: Sides): Inequality = {
     val (left, right) = (difference.minuend, difference.subtrahend)
     val outwards = lesser.of(1, -1)
     // A sum that saturates keeps its meaning if the bound is strict where the offset points inwards.
     val strict = by * outwards < 0 && difference.isAlwaysExact
-    val (point, end) =
-      if (difference.isFloating) {
-        val added = Literal(Difference.asDouble(by + outwards))
-        (call("rank", left.number), call(lesser.of("rankAbove", "rankBelow"), right.number, added))
-      } else {
+    def beyond = Difference.asDouble(by + outwards)
+    val (point, end) = (left.number.dataType, right.number.dataType) match {
+      case (a: DecimalType, b: DecimalType) if difference.isFloating =>
+        // Any difference is a multiple of the last digit, so the limit may be cut there.
+        val digits = a.scale.max(b.scale)
+        val added = new java.math.BigDecimal(beyond).setScale(digits, lesser.of(RoundingMode.FLOOR, RoundingMode.CEILING))
+        (Ranks.ofDecimal(left.number, digits, sides.scale), Ranks.ofSum(right.number, added, digits, sides.scale))
+      case _ if difference.isFloating =>
+        (call("rank", left.number), call(lesser.of("rankAbove", "rankBelow"), right.number, Literal(beyond)))
+      case _ =>
         val added = if (strict) by + outwards else by
         (left.number, if (added == 0) right.number else call("plus", asLong(right.number), Literal(added)))
-      }
+    }
     if (lesser == LEFT) guarded(LEFT, left, point, right, end, strict) else guarded(RIGHT, right, end, left, point, strict)
   }
 

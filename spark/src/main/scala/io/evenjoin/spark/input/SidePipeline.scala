@@ -6,6 +6,7 @@ import scala.collection.compat._
 import io.evenjoin.spark.projection.{Pipeline, ScanProjection}
 import io.evenjoin.spark.rows.{Expressions, Infallible, NullOnError}
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.types.{BinaryType, StringType}
 
@@ -65,9 +66,10 @@ private object SidePipeline {
     SidePipeline(source, nodes, if (needless) Nil else conjuncts.sortBy(!Infallible(_)), values)
   }
 
-  /** The value, and those under its casts. */
+  /** The value, and those under its casts and ranks. */
   private def nullIfAnyIs(value: Expression): Seq[Expression] = value match {
     case _: Cast | _: NullOnError => value +: nullIfAnyIs(value.children.head)
+    case call: StaticInvoke if call.propagateNull => value +: call.arguments.flatMap(nullIfAnyIs)
     case _ => Seq(value)
   }
 

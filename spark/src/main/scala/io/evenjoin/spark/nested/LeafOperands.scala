@@ -23,12 +23,13 @@ private[spark] object LeafOperands {
     val layouts = Both.of[SideLayout] { side =>
       val layout = operands.layouts.on(side)
       val parts = seq(layout.key.parts)
-      SideLayout.of(
+      val ofKey = SideLayout.of(
         list(seq(layout.scanned).flatMap(leaves.expand)),
         list(parts.map(part => value(side, part.column))),
         list(parts.map(part => Boolean.box(part.nullsEqual))),
         layout.namedParts,
         list(seq(layout.key.required).map(value(side, _))))
+      seq(layout.computed).map(leaves.readingLeaves).foldLeft(ofKey)(_ `with` _)
     }
     val band = moved(operands.band, (side, column) => SideLayout.indexOf(value(side, column), layouts.on(side).columns))
     new Operands(operands.`type`, layouts, band, list(seq(operands.residual).map(leaves.readingLeaves)), operands.pairErrors)
@@ -41,6 +42,6 @@ private[spark] object LeafOperands {
     val ties = seq(band.ties.parts).map { part =>
       new TieOrder.Part(place(Side.RIGHT, part.column), part.values, part.descending, part.nullsFirst)
     }
-    new Band(list(bounds), band.asOf, new TieOrder(list(ties)), band.filtersOnlyEndless)
+    new Band(list(bounds), band.asOf, new TieOrder(list(ties)), band.rejects)
   }
 }

@@ -1,8 +1,10 @@
 package io.evenjoin.spark.rows
 
+import io.evenjoin.spark.shim.NanoTimes
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCode}
+import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
 import org.apache.spark.sql.catalyst.util.DateTimeConstants.{MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_SECOND}
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.types._
@@ -32,7 +34,8 @@ private object FixedOffsetTimes {
     lazy val offset = zoned.timeZoneId.map(DateTimeUtils.getZoneId(_).getRules)
       .filter(_.isFixedOffset).map(_.getOffset(java.time.Instant.EPOCH))
     def shifted(sign: Int) = offset.map(by => Add(micros(zoned.children.head), Literal(sign * by.getTotalSeconds * MICROS_PER_SECOND)))
-    def isFixed(time: DataType) = time == TimestampNTZType || (time == TimestampType && offset.nonEmpty)
+    def isFixed(time: DataType) =
+      if (time == TimestampType || NanoTimes.isInstant(time)) offset.nonEmpty else time == TimestampNTZType || NanoTimes.is(time)
     def local(time: DataType) =
       if (time == TimestampNTZType) Some(micros(zoned.children.head)) else shifted(1).filter(_ => time == TimestampType)
     (zoned, zoned.children.map(_.dataType), zoned.dataType) match {
@@ -43,12 +46,16 @@ private object FixedOffsetTimes {
       case (times: SubtractTimestamps, Seq(a, b), _: DayTimeIntervalType) if a == b && isFixed(a) =>
         Some(Subtract(micros(times.left), micros(times.right)))
       case (sum: BinaryExpression, Seq(time, _: DayTimeIntervalType), _) if Additions(sum.nodeName) && isFixed(time) =>
-        Some(Add(micros(sum.left), micros(sum.right)))
+        Some(if (NanoTimes.is(time)) ofNanos("plus", time, sum.left, micros(sum.right)) else Add(micros(sum.left), micros(sum.right)))
       case _ => None
     }
   }
 
-  private def micros(value: Expression): Expression = Relabeled(value, LongType)
+  private def micros(value: Expression): Expression =
+    if (NanoTimes.is(value.dataType)) ofNanos("micros", LongType, value) else Relabeled(value, LongType)
+
+  private def ofNanos(method: String, result: DataType, arguments: Expression*): Expression =
+    StaticInvoke(NanoTimes.getClass, result, method, arguments, returnNullable = false)
 
   private def timeOfDay(micros: Expression): Expression = Pmod(micros, Literal(MICROS_PER_DAY))
 

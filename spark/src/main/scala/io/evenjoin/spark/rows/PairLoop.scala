@@ -9,6 +9,7 @@ import io.evenjoin.core.result.RowPairs
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodeGenerator, CodegenFallback}
 import org.apache.spark.sql.internal.SQLConf
+import org.apache.spark.sql.types.BinaryType
 
 /**
  * Evaluates expressions on a list of pairs. Spark generates each expression's code, as it does for a whole stage, and
@@ -73,10 +74,13 @@ final class PairLoop private (code: PairLoopCode, inputs: Seq[(Side, Int)], null
 object PairLoop {
   private type Sides = Both[java.util.List[Attribute]]
 
-  /** A loop for expressions that read columns of fixed width, and give numbers other than decimals. */
+  /**
+   * A loop for expressions that give numbers other than decimals. They may read any number or time, and compare or rank
+   * text and binary columns.
+   */
   def of(expressions: java.util.List[Expression], sides: Sides): java.util.Optional[PairLoop] = {
     val all = Expressions.seq(expressions)
-    compile(all, sides, columnsOf(all).forall(isFixed) && all.forall(each => CodeGenerator.isPrimitiveType(each.dataType)))
+    compile(all, sides, all.forall(each => readsCheaply(each) && CodeGenerator.isPrimitiveType(each.dataType)))
   }
 
   /**
@@ -102,6 +106,19 @@ object PairLoop {
     val code = if (isPlain && typesFit && mayGenerate) generate() else None
     def typesOf(values: Seq[Expression]) = ValueEncoding.columnTypes(Expressions.list(values))
     code.map(new PairLoop(_, inputs, Batch.ofNulls(typesOf(read), 1), typesOf(all))).toJava
+  }
+
+  private def readsCheaply(expression: Expression): Boolean = {
+    def isCheap(parent: Expression, column: Attribute) = ValueEncoding.of(column.dataType) match {
+      case ValueEncoding.OPAQUE => false
+      case ValueEncoding.STRING | ValueEncoding.BINARY =>
+        parent.isInstanceOf[BinaryComparison] || (parent.isInstanceOf[Cast] && parent.dataType == BinaryType)
+      case _ => true
+    }
+    !expression.exists(parent => parent.children.exists {
+      case column: Attribute => !isCheap(parent, column)
+      case _ => false
+    })
   }
 
   private def readBy(all: Seq[Expression]): Seq[Attribute] = all.flatMap(_.references).distinctBy(_.exprId)

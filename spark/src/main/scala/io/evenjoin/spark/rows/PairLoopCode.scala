@@ -7,10 +7,10 @@ import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.expressions.codegen._
 import org.apache.spark.sql.catalyst.expressions.codegen.Block.BlockHelper
-import org.apache.spark.sql.types.{DataType, DecimalType}
+import org.apache.spark.sql.types.{DataType, Decimal, DecimalType}
 import org.apache.spark.unsafe.types.UTF8String
 
-/** The generated class of a [[PairLoop]] extends this one, and calls its methods for text. */
+/** The generated class of a [[PairLoop]] extends this one, and calls its methods for values of bytes. */
 abstract class PairLoopCode {
   private val task = TaskContext.get()
 
@@ -28,6 +28,18 @@ abstract class PairLoopCode {
     case coded: DictionaryColumn =>
       if (coded.ids()(row) == Dictionary.ABSENT) view(coded.others, row) else view(coded.dictionary.entries, coded.ids()(row))
     case _ => view(column.asInstanceOf[BytesColumn], row)
+  }
+
+  final def binary(column: Column, row: Int): Array[Byte] = text(column, row).copy().getBytes
+
+  final def decimal(column: Column, row: Int, precision: Int, scale: Int): Decimal = {
+    val values = column.asInstanceOf[BytesColumn]
+    StoredValues.decimal(values.bytes, values.offsets()(row), values.length(row), precision, scale)
+  }
+
+  final def time(column: Column, row: Int): AnyRef = {
+    val values = column.asInstanceOf[BytesColumn]
+    StoredValues.time(values.bytes, values.offsets()(row), values.length(row))
   }
 
   /** Called every few pairs in a loop over text, because one expression over a long text may take milliseconds. */
@@ -55,13 +67,15 @@ private object PairLoopCode {
     val inputArrays = read.indices.map { i =>
       val values =
         if (isText(read(i))) s"${name[Column]} inputs$i = inputs[$i]; int textRow$i = -1; UTF8String text$i = null;"
+        else if (isBytes(read(i))) s"${name[Column]} inputs$i = inputs[$i];"
         else s"long[] inputs$i = ((${name[LongColumn]}) inputs[$i]).values();"
       s"$values boolean[] inputNulls$i = inputs[$i].nulls();"
     }
     val outputArrays = expressions.indices.map(i => s"long[] outputs$i = outputs[$i]; boolean[] outputNulls$i = outputNulls[$i];")
     val loads = read.indices.map { i =>
       val dataType = read(i).dataType
-      def loaded = s"inputIsNull$i ? ${CodeGenerator.defaultValue(dataType)} : ${decoded(s"inputs$i[${rows(i)}]", dataType)}"
+      def stored = if (isBytes(read(i))) made(s"inputs$i, ${rows(i)}", dataType) else decoded(s"inputs$i[${rows(i)}]", dataType)
+      def loaded = s"inputIsNull$i ? ${CodeGenerator.defaultValue(dataType)} : $stored"
       val value = if (isText(read(i))) "" else s"${CodeGenerator.javaType(dataType)} input$i = $loaded;"
       s"boolean inputIsNull$i = inputNulls$i != null && inputNulls$i[${rows(i)}]; $value"
     }
@@ -128,6 +142,15 @@ private object PairLoopCode {
     case (BYTE | SHORT | INT | LONG, _) => s"(${CodeGenerator.javaType(dataType)}) $stored"
     case _ => throw new IllegalArgumentException(s"A loop cannot load $dataType")
   }
+
+  private def made(place: String, dataType: DataType): String = (ValueEncoding.of(dataType), ValueEncoding.stored(dataType)) match {
+    case (_, decimal: DecimalType) => s"decimal($place, ${decimal.precision}, ${decimal.scale})"
+    case (BINARY, _) => s"binary($place)"
+    case (NANOS, _) => s"(${CodeGenerator.javaType(dataType)}) time($place)"
+    case _ => throw new IllegalArgumentException(s"A loop cannot load $dataType")
+  }
+
+  private def isBytes(value: Expression) = ValueEncoding.of(value.dataType).columnType == ColumnType.BYTES
 
   private def isText(value: Expression) = ValueEncoding.of(value.dataType) == STRING
 

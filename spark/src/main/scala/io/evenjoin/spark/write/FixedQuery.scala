@@ -69,10 +69,10 @@ object FixedQuery {
   def parsed(text: String, table: Dataset[Row]): Column =
     table.queryExecution.sparkSession.withActive(columnOf(CatalystSqlParser.parseExpression(FixedTime.inLiterals(text))))
 
-  /** Whether the condition of this join is a comparison by which an as-of join can order its rows. */
+  /** Whether the condition of this join is a comparison by which an as-of join can order its rows. Text is not converted. */
   def canBeAsOf(joined: Dataset[Row]): Boolean = joined.queryExecution.analyzed match {
     case join: Join =>
-      !join.references.exists(_.dataType.isInstanceOf[StringType]) &&
+      join.references.toSeq.map(_.dataType.isInstanceOf[StringType]).distinct.size == 1 &&
       join.condition.exists(Inequality.of(_, Sides(join.left.outputSet, join.right.outputSet)).nonEmpty)
     case _ => false
   }

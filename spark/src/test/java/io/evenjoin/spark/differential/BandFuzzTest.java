@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.SparkSession;
@@ -32,15 +33,28 @@ class BandFuzzTest {
 
     @Test
     void windowsAgreeWithStockSpark() {
-        check(BandFuzzTest::windowQuery, Event.HOT_KEY, Event.AGGREGATED, Event.COMMITTED);
+        check(BandFuzzTest::events, BandFuzzTest::windowQuery, Event.HOT_KEY, Event.AGGREGATED, Event.COMMITTED);
     }
 
     @Test
     void asOfJoinsAgreeWithStockSpark() {
-        check(dice -> new RandomAsOf(dice).query(), Event.HOT_KEY, Event.COMMITTED);
+        check(BandFuzzTest::events, dice -> new RandomAsOf(dice).query(), Event.HOT_KEY, Event.COMMITTED);
         if (Dice.runsAllCases()) {
             assertThat(counts).containsKey("as of");
         }
+    }
+
+    @Test
+    void typesThatDoNotFitALongAgreeWithStockSpark() {
+        check(
+                (dice, hostile) -> new RandomRanks(dice).table(hostile),
+                dice -> new RandomRanks(dice).query(),
+                Event.HOT_KEY,
+                Event.COMMITTED);
+    }
+
+    private static String events(Dice dice, boolean hostile) {
+        return new RandomWindow(dice).table(hostile);
     }
 
     private static String windowQuery(Dice dice) {
@@ -57,10 +71,12 @@ class BandFuzzTest {
                                 outer + (dice.oneIn(4) ? windows.condition() : windows.plain())));
     }
 
-    private void check(Function<Dice, String> queries, Event... expected) {
+    private void check(BiFunction<Dice, Boolean, String> tables, Function<Dice, String> queries, Event... expected) {
         SparkSession context = Sessions.start();
+        // Spark's parser asks the active session.
+        context.conf().set("spark.sql.timestampNanosTypes.enabled", "true");
         try {
-            Dice.check(CASES, Sessions.THREADS, dice -> runCase(dice, queries));
+            Dice.check(CASES, Sessions.THREADS, dice -> runCase(dice, tables, queries));
         } finally {
             System.out.println("Queries: " + new TreeMap<>(counts));
             context.stop();
@@ -71,16 +87,17 @@ class BandFuzzTest {
         }
     }
 
-    private void runCase(Dice dice, Function<Dice, String> queries) {
+    private void runCase(Dice dice, BiFunction<Dice, Boolean, String> tables, Function<Dice, String> queries) {
         Sessions sessions = new Sessions(folder);
         String zone = dice.pick("UTC", "+05:30", "America/Los_Angeles");
         sessions.set("spark.sql.session.timeZone", zone);
         sessions.set("spark.sql.join.asofJoin.enabled", "true");
-        List<String> entries = new ArrayList<>(
-                List.of("set spark.sql.session.timeZone=" + zone + "\nset spark.sql.join.asofJoin.enabled=true"));
+        sessions.set("spark.sql.timestampNanosTypes.enabled", "true");
+        List<String> entries = new ArrayList<>(List.of("set spark.sql.session.timeZone=" + zone
+                + "\nset spark.sql.join.asofJoin.enabled=true\nset spark.sql.timestampNanosTypes.enabled=true"));
         boolean hostile = dice.oneIn(2);
         for (String name : List.of("t0", "t1")) {
-            String table = new RandomWindow(dice).table(hostile);
+            String table = tables.apply(dice, hostile);
             sessions.table(name, table);
             entries.add("table " + name + "\n" + table);
         }

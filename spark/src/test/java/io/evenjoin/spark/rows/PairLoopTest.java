@@ -87,7 +87,7 @@ class PairLoopTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "l.text = r.text",
+                "upper(l.text) = r.text",
                 "string(l.n + r.n)",
                 "l.m + r.m",
                 "l.m * 1.1",
@@ -259,7 +259,7 @@ class PairLoopTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "l.text = r.text",
+                "upper(l.text) = r.text",
                 "string(l.n + r.n)",
                 "l.m + r.m",
                 "l.d + rand()",

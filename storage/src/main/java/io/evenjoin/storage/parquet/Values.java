@@ -5,7 +5,12 @@ import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.NanoBytes;
 import io.evenjoin.core.batch.Words;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -200,6 +205,8 @@ final class Values {
         } else if (column instanceof DictionaryColumn coded) {
             gatherIds(coded, rows, from, to);
             gatherBinaries(coded.others(), rows, from, to);
+        } else if (areNumbers) {
+            gatherNanos((BytesColumn) column, rows, from, to);
         } else if (width == 0) {
             gatherBinaries((BytesColumn) column, rows, from, to);
         } else {
@@ -396,6 +403,32 @@ final class Values {
             int at = ends[shift + i - 1];
             Words.copyWithSlack(source, starts[rows[i]], target, at, ends[shift + i] - at);
         }
+    }
+
+    private void gatherNanos(BytesColumn times, int[] rows, int from, int to) {
+        makeRoomForNumbers(to - from);
+        for (int i = from, at = count; i < to; i++, at++) {
+            int row = rows[i];
+            if (times.isNull(row)) {
+                numbers[at] = 0;
+                continue;
+            }
+            if (times.length(row) != Long.BYTES) {
+                throw beyondNanos(NanoBytes.micros(times.bytes(), times.offsets()[row], times.length(row)));
+            }
+            long nanos = NanoBytes.sinceEpoch(times.bytes(), times.offsets()[row]);
+            numbers[at] = nanos;
+            min = Math.min(min, nanos);
+            max = Math.max(max, nanos);
+        }
+    }
+
+    private EvenJoinException beyondNanos(long micros) {
+        return new EvenJoinException(
+                ErrorCode.UNSUPPORTED_WRITE,
+                "The column %s has the time %s, and Parquet stores nanoseconds only from 1677 to 2262."
+                        .formatted(type.getName(), Instant.EPOCH.plus(micros, ChronoUnit.MICROS)),
+                "Cast the column to a type of microseconds, TIMESTAMP or TIMESTAMP_NTZ.");
     }
 
     private void gatherInt96(LongColumn micros, int[] rows, int from, int to) {

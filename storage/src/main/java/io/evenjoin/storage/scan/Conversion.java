@@ -11,6 +11,8 @@ enum Conversion {
     UNSIGNED_INT,
     UNSIGNED_LONG,
     MILLIS_TO_MICROS,
+    /** To {@link io.evenjoin.core.batch.NanoBytes}. */
+    NANOS,
     /** Eight bytes of nanoseconds in the day, then four of the Julian day. */
     INT96_TO_MICROS,
     BIG_ENDIAN_TO_LONG,
@@ -21,11 +23,15 @@ enum Conversion {
     private static final long MICROS_PER_DAY = 86_400_000_000L;
 
     Decoder decoder(Decoder stored) {
-        return this == UNSIGNED_LONG ? new UnsignedDecoder(stored) : stored;
+        return switch (this) {
+            case UNSIGNED_LONG -> new BigEndianDecoder(stored, 1 + Long.BYTES);
+            case NANOS -> new BigEndianDecoder(stored, Long.BYTES);
+            default -> stored;
+        };
     }
 
     void apply(long[] values, int count, Decoder source) {
-        if (this != NONE) {
+        if (this != NONE && this != NANOS) {
             for (int i = 0; i < count; i++) {
                 values[i] = convert(values[i], source);
             }
@@ -34,7 +40,7 @@ enum Conversion {
 
     private long convert(long value, Decoder source) {
         return switch (this) {
-            case NONE -> value;
+            case NONE, NANOS -> value;
             case UNSIGNED_INT -> value & 0xffffffffL;
             case MILLIS_TO_MICROS -> Math.multiplyExact(value, 1000);
             case INT96_TO_MICROS -> micros(source.bytes(), ByteRange.start(value));
@@ -65,27 +71,28 @@ enum Conversion {
     }
 
     /**
-     * Decodes unsigned 64-bit numbers as decimals, as Spark does: a zero byte for the sign, then the big-endian value.
+     * Decodes 64-bit numbers as big-endian bytes. An unsigned one, which Spark reads as a decimal, first has a zero byte
+     * for its sign.
      */
-    private static final class UnsignedDecoder implements Decoder {
-        private static final int WIDTH = 1 + Long.BYTES;
-
+    private static final class BigEndianDecoder implements Decoder {
         private final Decoder numbers;
+        private final int width;
         private byte[] bytes = new byte[SLACK_BYTES];
 
-        UnsignedDecoder(Decoder numbers) {
+        BigEndianDecoder(Decoder numbers, int width) {
+            this.width = width;
             this.numbers = numbers;
         }
 
         @Override
         public void read(long[] values, int count) {
             numbers.read(values, count);
-            if (bytes.length < count * WIDTH + SLACK_BYTES) {
-                bytes = new byte[count * WIDTH + SLACK_BYTES];
+            if (bytes.length < count * width + SLACK_BYTES) {
+                bytes = new byte[count * width + SLACK_BYTES];
             }
             for (int i = 0; i < count; i++) {
-                Words.put(bytes, i * WIDTH + 1, Long.reverseBytes(values[i]));
-                values[i] = ByteRange.of(i * WIDTH, WIDTH);
+                Words.put(bytes, (i + 1) * width - Long.BYTES, Long.reverseBytes(values[i]));
+                values[i] = ByteRange.of(i * width, width);
             }
         }
 
@@ -97,7 +104,7 @@ enum Conversion {
         @Override
         public Decoder keepOnly(int count) {
             Decoder fewer = numbers.keepOnly(count);
-            return fewer.equals(numbers) ? this : new UnsignedDecoder(fewer);
+            return fewer.equals(numbers) ? this : new BigEndianDecoder(fewer, width);
         }
     }
 }

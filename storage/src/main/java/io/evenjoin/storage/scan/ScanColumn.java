@@ -41,6 +41,8 @@ public record ScanColumn(String name, Kind kind, int precision, int scale, Dicti
         DATE,
         TIMESTAMP,
         TIMESTAMP_NTZ,
+        TIMESTAMP_NANOS,
+        TIMESTAMP_NTZ_NANOS,
         STRING,
         BINARY
     }
@@ -72,12 +74,16 @@ public record ScanColumn(String name, Kind kind, int precision, int scale, Dicti
         return kind == Kind.STRING || kind == Kind.BINARY;
     }
 
+    public boolean isNanos() {
+        return kind == Kind.TIMESTAMP_NANOS || kind == Kind.TIMESTAMP_NTZ_NANOS;
+    }
+
     boolean holdsBytes() {
         return isRepeated() || valuesAreBytes();
     }
 
     boolean valuesAreBytes() {
-        return isText() || precision > MAX_LONG_DIGITS;
+        return isText() || isNanos() || precision > MAX_LONG_DIGITS;
     }
 
     /**
@@ -98,7 +104,7 @@ public record ScanColumn(String name, Kind kind, int precision, int scale, Dicti
             case DOUBLE -> asStoredIf(isUnannotated(stored, Type.DOUBLE));
             case DECIMAL -> decimalFrom(stored);
             case DATE -> asStoredIf(is(stored, Type.INT32, ConvertedType.DATE));
-            case TIMESTAMP, TIMESTAMP_NTZ -> timestampFrom(stored);
+            case TIMESTAMP, TIMESTAMP_NTZ, TIMESTAMP_NANOS, TIMESTAMP_NTZ_NANOS -> timestampFrom(stored);
             case STRING -> asStoredIf(isText(stored));
             case BINARY -> asStoredIf(isText(stored) || isUnannotated(stored, Type.FIXED_LEN_BYTE_ARRAY));
         };
@@ -122,8 +128,8 @@ public record ScanColumn(String name, Kind kind, int precision, int scale, Dicti
     }
 
     private Optional<Conversion> timestampFrom(SchemaElement stored) {
-        boolean wantsInstant = kind == Kind.TIMESTAMP;
-        if (isUnannotated(stored, Type.INT96) && wantsInstant) {
+        boolean wantsInstant = kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMP_NANOS;
+        if (isUnannotated(stored, Type.INT96) && kind == Kind.TIMESTAMP) {
             return Optional.of(Conversion.INT96_TO_MICROS);
         }
         if (stored.getType() != Type.INT64
@@ -134,6 +140,10 @@ public record ScanColumn(String name, Kind kind, int precision, int scale, Dicti
         TimestampType timestamp = stored.getLogicalType().getTIMESTAMP();
         if (timestamp.isIsAdjustedToUTC() != wantsInstant) {
             return Optional.empty();
+        }
+        if (isNanos()) {
+            return Optional.of(Conversion.NANOS)
+                    .filter(any -> timestamp.getUnit().isSetNANOS());
         }
         return timestamp.getUnit().isSetMILLIS()
                 ? Optional.of(Conversion.MILLIS_TO_MICROS)

@@ -160,6 +160,7 @@ public record StoredRanges(List<RowRange> ranges, List<ScanColumn> columns, long
             Conversion conversion =
                     source.leaf() == null ? source.conversion() : source.leaf().conversion();
             return conversion == Conversion.NONE
+                    || conversion == Conversion.NANOS
                     || (conversion == Conversion.BIG_ENDIAN_TO_SHORTEST
                             && source.element().getType() == Type.FIXED_LEN_BYTE_ARRAY)
                     // Other programs' INT96 may have nanoseconds, which the reader drops.

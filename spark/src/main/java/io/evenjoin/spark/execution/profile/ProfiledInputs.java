@@ -54,7 +54,7 @@ public final class ProfiledInputs implements AutoCloseable {
     private final Operands operands;
     private final FutureTask<JoinSpec> withDictionaries = new FutureTask<>(this::chooseDictionaries);
     private Both<JoinInput> inputs;
-    private Optional<ProfileShuffle> profileShuffle = Optional.empty();
+    private final List<ProfileShuffle> profileShuffles = new ArrayList<>();
     private Optional<StreamedJoin> streamed = Optional.empty();
     private Both<List<Long>> rowsByScanTask = InputScan.NOT_COUNTED;
 
@@ -75,8 +75,16 @@ public final class ProfiledInputs implements AutoCloseable {
     public Profile profile(WorkerLoads loads) {
         boolean needsShuffle =
                 spec.isLazy() || inputs.left().isComputed() || inputs.right().isComputed();
-        List<Measurement<?>> beside = measure(!needsShuffle && !spec.tuning().fixedOrder());
-        Profile profile = needsShuffle ? profileInShuffle(loads) : profileOfFiles(beside);
+        boolean needsScale = ScaleSampling.isNeeded(operands.layouts());
+        List<Measurement<?>> beside =
+                measure(!needsShuffle && !needsScale && !spec.tuning().fixedOrder());
+        if (needsScale) {
+            if (inputs.left().isComputed() && inputs.right().isComputed()) {
+                profileInShuffle(loads, operands.layouts().map(SideLayout::withoutBand));
+            }
+            ScaleSampling.run(runner, operands.layouts(), inputs, spec.tuning());
+        }
+        Profile profile = needsShuffle ? profileInShuffle(loads, operands.layouts()) : profileOfFiles(beside);
         for (Side side : Side.values()) {
             inputs.on(side).profiled(spec.tuning(), rowsByScanTask.on(side));
         }
@@ -102,9 +110,9 @@ public final class ProfiledInputs implements AutoCloseable {
         return List.of();
     }
 
-    private Profile profileInShuffle(WorkerLoads loads) {
-        ProfileShuffle shuffle = new ProfileShuffle(spark, runner, spec, operands.layouts(), inputs);
-        profileShuffle = Optional.of(shuffle);
+    private Profile profileInShuffle(WorkerLoads loads, Both<SideLayout> layouts) {
+        ProfileShuffle shuffle = new ProfileShuffle(spark, runner, spec, layouts, inputs);
+        profileShuffles.add(shuffle);
         inputs = shuffle.inputs();
         rowsByScanTask = shuffle.rowsByTask();
         shuffle.copies().forEach(copy -> loads.addScan(copy.worker(), copy.volume()));
@@ -234,7 +242,7 @@ public final class ProfiledInputs implements AutoCloseable {
 
     @Override
     public void close() {
-        profileShuffle.ifPresent(ProfileShuffle::remove);
+        profileShuffles.forEach(ProfileShuffle::remove);
         streamed.ifPresent(StreamedJoin::close);
     }
 }
