@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code --asof} gives each left row its nearest partner by the stated rule, and {@code verify} holds it against DuckDB's {@code ASOF JOIN}. */
 class AsOfOptionTest {
@@ -79,6 +80,20 @@ class AsOfOptionTest {
         work.verify().succeeded();
         assertThat(work.verify("--where=true").exitCode()).isOne();
         assertThat(Files.readString(work.out().resolve("_manifest.json"))).contains("right.t <= left.t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "make_timestamp_ns(1800000000000000000 + step)",
+                "(10000000000000000000 + step)::UBIGINT",
+                "'https://example.org/archive/' || step"
+            })
+    void takesTypesThatDoNotFitALong(String time) throws Exception {
+        Workspace work = new Workspace(folder).tables(SKEWED.formatted(1, time), SKEWED.formatted(2, time));
+        work.join("--on=k", "--how=left", "--asof=right.t < left.t", "--conf=spark.evenjoin.minTaskRows=64")
+                .succeeded();
+        work.verify().succeeded();
     }
 
     @Test

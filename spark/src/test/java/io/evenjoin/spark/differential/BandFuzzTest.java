@@ -73,8 +73,6 @@ class BandFuzzTest {
 
     private void check(BiFunction<Dice, Boolean, String> tables, Function<Dice, String> queries, Event... expected) {
         SparkSession context = Sessions.start();
-        // Spark's parser asks the active session.
-        context.conf().set("spark.sql.timestampNanosTypes.enabled", "true");
         try {
             Dice.check(CASES, Sessions.THREADS, dice -> runCase(dice, tables, queries));
         } finally {
@@ -93,6 +91,7 @@ class BandFuzzTest {
         sessions.set("spark.sql.session.timeZone", zone);
         sessions.set("spark.sql.join.asofJoin.enabled", "true");
         sessions.set("spark.sql.timestampNanosTypes.enabled", "true");
+        sessions.activateStock();
         List<String> entries = new ArrayList<>(List.of("set spark.sql.session.timeZone=" + zone
                 + "\nset spark.sql.join.asofJoin.enabled=true\nset spark.sql.timestampNanosTypes.enabled=true"));
         boolean hostile = dice.oneIn(2);

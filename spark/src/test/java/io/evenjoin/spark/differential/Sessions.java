@@ -105,6 +105,11 @@ final class Sessions {
         ours.conf().set(key, value);
     }
 
+    /** Spark asks the thread's active session whether it may make rows with nanoseconds. */
+    void activateStock() {
+        SparkSession.setActiveSession(stock);
+    }
+
     void unset(String key) {
         stock.conf().unset(key);
         ours.conf().unset(key);

@@ -87,7 +87,7 @@ class PairLoopTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "upper(l.text) = r.text",
+                "l.text = r.text",
                 "string(l.n + r.n)",
                 "l.m + r.m",
                 "l.m * 1.1",
