@@ -113,7 +113,7 @@ class AsOfOptionTest {
         Workspace work = new Workspace(folder).tables(CLICKS, IMPRESSIONS);
         work.join("--on=k", "--asof=right.t = left.t").failed(2, "BAD_CONDITION", "--where");
         work.join("--on=k", "--asof=right.t <= right.bid").failed(2, "BAD_CONDITION", "a left and a right column");
-        work.join("--on=k", "--asof=right.site <= left.k").failed(2, "BAD_CONDITION", "not times or numbers");
+        work.join("--on=k", "--asof=right.site <= left.t").failed(2, "BAD_CONDITION", "not times or numbers");
         work.join("--on=k", "--asof=right.sitee <= left.t").failed(2, "UNKNOWN_COLUMN", "right.site");
         work.join("--on=k", "--asof=right.t <= left.t", "--how=full").failed(2, "BAD_OPTION", "swap the tables");
     }
