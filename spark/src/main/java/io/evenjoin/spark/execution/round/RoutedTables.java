@@ -1,6 +1,5 @@
 package io.evenjoin.spark.execution.round;
 
-import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.round.Stages.Source;
 import io.evenjoin.core.round.TwoPassRouting;
 import io.evenjoin.core.shuffle.Frame;
@@ -8,26 +7,28 @@ import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.TaskCost;
-import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.side.Rows;
 import io.evenjoin.spark.execution.task.SourceReader;
 import io.evenjoin.spark.execution.task.TaskWork;
 import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.shuffle.BucketCache;
+import io.evenjoin.spark.shuffle.Exchange;
 import io.evenjoin.spark.shuffle.MapReports;
 import io.evenjoin.spark.shuffle.MatchStore;
+import io.evenjoin.spark.shuffle.RoundShuffles;
+import io.evenjoin.spark.shuffle.Shuffle;
+import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.LiveWorkers;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageProgress;
 import io.evenjoin.spark.stage.StageRunner;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import scala.Product2;
 
 /**
  * Both inputs of a join as they lie in its {@link Exchange}, round by round. It runs the map stages and owns
@@ -40,50 +41,21 @@ public final class RoutedTables implements AutoCloseable {
     private final StageRunner runner;
     private final JoinSpec spec;
     private final Operands operands;
-    private final InputScan scan;
-    private final List<TaskCost> scanCosts;
-    private final RDD<Rows> unrouted;
-    private final Optional<RoutedInput> tested;
+    private final RoutedInput input;
     private final Exchange exchange;
+    private RoundShuffles shuffles = RoundShuffles.NONE;
     private BucketCache bucketCache;
     private MatchStore matchStore;
     private long refetchedByEarlierWaves;
 
-    /** @param unrouted the rows that keys first has left out, or null */
-    public RoutedTables(
-            SparkContext spark,
-            StageRunner runner,
-            JoinSpec spec,
-            Operands operands,
-            InputScan scan,
-            List<TaskCost> scanCosts,
-            RDD<Rows> unrouted) {
-        this(spark, runner, spec, operands, scan, scanCosts, unrouted, Optional.empty());
-    }
-
-    /** Tables of which only the rows that may have a partner are routed. */
-    public RoutedTables(SparkContext spark, StageRunner runner, JoinSpec spec, Operands operands, RoutedInput scan) {
-        this(spark, runner, spec, operands, scan.kept(), scan.costs(), scan.rejected(), Optional.of(scan));
-    }
-
-    private RoutedTables(
-            SparkContext spark,
-            StageRunner runner,
-            JoinSpec spec,
-            Operands operands,
-            InputScan scan,
-            List<TaskCost> scanCosts,
-            RDD<Rows> unrouted,
-            Optional<RoutedInput> tested) {
-        this.tested = tested;
-        this.unrouted = unrouted;
-        this.spark = spark;
+    /** @param spec has the dictionaries */
+    public RoutedTables(StageRunner runner, JoinSpec spec, Operands operands, RoutedInput input) {
         this.runner = runner;
         this.spec = spec;
         this.operands = operands;
-        this.scan = scan;
-        this.scanCosts = scanCosts;
-        exchange = new Exchange(spark, runner, tested.isPresent() ? tested.get().shuffles() : List.of());
+        this.input = input;
+        spark = runner.spark();
+        exchange = Exchange.of(runner);
         bucketCache = BucketCache.of(spark, spec);
         matchStore = MatchStore.of(spark);
     }
@@ -96,16 +68,15 @@ public final class RoutedTables implements AutoCloseable {
         ShuffleCounts counts = routeScan(routes);
         for (int attempt = 1; counts.rerunDiffered() && attempt < RetryPolicy.ROUTING_ATTEMPTS; attempt++) {
             LOG.info("Routing again, since a map task that ran twice had other rows");
-            exchange.clear();
+            removeShuffles();
             counts = routeScan(routes);
         }
-        counts.scanned(scan.scanned());
+        counts.scanned(input.scan().scanned());
         return counts;
     }
 
-    /** Returns the rows that {@link #routeInput} has left out because they have no partner. */
-    public List<UnroutedRows> withoutPartner() {
-        return tested.map(RoutedInput::unrouted).orElse(List.of());
+    public RoutedInput input() {
+        return input;
     }
 
     private ShuffleCounts routeScan(Routes routes) {
@@ -113,11 +84,11 @@ public final class RoutedTables implements AutoCloseable {
         return route(
                 routes,
                 new MappedRdd<>(
-                        scan.partitions(),
+                        input.scan().partitions(),
                         (rows, context) -> List.of(List.of(rows.next())).iterator()),
                 inGroups
-                        ? TwoPassRouting.onHostsOfGroups(scanCosts, LiveWorkers.hosts(spark), spec.tuning())
-                        : scanCosts);
+                        ? TwoPassRouting.onHostsOfGroups(input.costs(), LiveWorkers.hosts(spark), spec.tuning())
+                        : input.costs());
     }
 
     ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
@@ -134,10 +105,10 @@ public final class RoutedTables implements AutoCloseable {
         return counts;
     }
 
-    /** Runs the map stage of this round's {@link MatchShuffle}, and returns the round that a fetch from it must name. */
-    int shuffleMatches(String stage, RDD<Product2<Integer, Frame>> mappers, List<TaskCost> costs, int partitions) {
-        exchange.write(-rounds(), stage, mappers, costs, partitions);
-        return -rounds();
+    /** Runs the map stage of this round's {@link MatchShuffle}. */
+    void shuffleMatches(String stage, RDD<Frame> mappers, List<TaskCost> costs, int partitions) {
+        shuffles = shuffles.withMatches(exchange.write(Exchange.Kind.MATCHES, stage, mappers, costs, partitions)
+                .await());
     }
 
     /** Runs in the background. */
@@ -153,13 +124,14 @@ public final class RoutedTables implements AutoCloseable {
         return spec;
     }
 
-    /** See {@link Exchange#tasks}. */
-    public <T> RDD<T> tasks(List<List<T>> work) {
-        return exchange.tasks(work);
+    /** Returns an RDD with one partition for each list of work. Spark makes lost blocks again for it. */
+    <T> RDD<T> tasks(List<List<T>> work) {
+        Stream<Shuffle> read = Stream.concat(input.shuffles().stream(), shuffles.all());
+        return new ListRdd<>(spark, read.map(Shuffle::dependency).toList(), work);
     }
 
     public int rounds() {
-        return exchange.lastRound();
+        return shuffles.lastRound();
     }
 
     /** The bytes that later rounds fetched a second time. */
@@ -171,13 +143,13 @@ public final class RoutedTables implements AutoCloseable {
         return new TaskWork(
                 spec,
                 operands,
-                exchange.readers(),
+                shuffles,
                 bucketCache,
                 matchStore,
                 spark.longAccumulator(StageProgress.PAIRS_TRIED),
                 runner.clock(),
                 runner.settings(),
-                unrouted);
+                input.leftOut().orElse(null));
     }
 
     /** Frees the disks for the next wave. Nothing that it stores has the name of something that is being removed. */
@@ -185,7 +157,7 @@ public final class RoutedTables implements AutoCloseable {
         refetchedByEarlierWaves = refetchedBytes();
         bucketCache.removeAll();
         removeKeptMatches();
-        exchange.clear();
+        removeShuffles();
         bucketCache = BucketCache.of(spark, spec);
         matchStore = MatchStore.of(spark);
     }
@@ -194,8 +166,13 @@ public final class RoutedTables implements AutoCloseable {
     public void close() {
         bucketCache.removeAll();
         removeKeptMatches();
-        exchange.close();
-        tested.ifPresent(rows -> rows.remove(runner));
+        removeShuffles();
+        input.close();
+    }
+
+    private void removeShuffles() {
+        shuffles.all().forEach(Shuffle::remove);
+        shuffles = RoundShuffles.NONE;
     }
 
     private ShuffleCounts route(Routes routes, RDD<List<Rows>> inputs, List<TaskCost> costs) {
@@ -210,9 +187,12 @@ public final class RoutedTables implements AutoCloseable {
         MapReports reports = new MapReports(counts);
         spark.register(reports);
         TaskWork work = work();
-        MappedRdd<List<Rows>, Product2<Integer, Frame>> mappers =
+        RDD<Frame> mappers =
                 new MappedRdd<>(inputs, (rows, context) -> work.route(routes, rows.next(), reports, context));
-        exchange.write(routes.round(), "route " + routes.round(), mappers, costs, routes.partitions());
+        Shuffle rows = exchange.write(
+                        Exchange.Kind.ROWS, "route " + routes.round(), mappers, costs, routes.partitions())
+                .await();
+        shuffles = shuffles.withRows(routes.round(), rows);
         return counts;
     }
 }
