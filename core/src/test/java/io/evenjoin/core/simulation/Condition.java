@@ -129,7 +129,7 @@ enum Condition {
             int column = readsPlaces() ? Row.PLACE : Row.ID;
             long leftValue = Row.valueAt(pairs.left(), column, left);
             long rightValue = Row.valueAt(pairs.right(), column, right);
-            boolean passes = ordinal() >= RANKED_BEFORE.ordinal() || this == WINDOW_UNLESS_ENDLESS
+            boolean passes = (compareTo(RANKED_BEFORE) >= 0 || this == WINDOW_UNLESS_ENDLESS)
                     ? holds(rowAt(pairs.left(), left), rowAt(pairs.right(), right))
                     : readsPlaces() ? areNear(leftValue, rightValue) : passes(leftValue, rightValue);
             if (passes) {
@@ -152,7 +152,7 @@ enum Condition {
     }
 
     private static boolean isAtMost(long rank, long place, long otherRank, long otherPlace) {
-        return rank == otherRank ? rank % 2 == 0 || place <= otherPlace : rank < otherRank;
+        return rank == otherRank ? (rank % 2 == 0 || place <= otherPlace) : rank < otherRank;
     }
 
     private boolean readsPlaces() {
