@@ -80,7 +80,7 @@ public final class SparkStages<R extends Serializable> implements Stages, Stages
 
     @Override
     public ShuffleCounts routeInput(Routes routes) {
-        return tables.routeInput(routes);
+        return tables.routeInput(routes, claims().isPresent());
     }
 
     @Override
@@ -140,7 +140,7 @@ public final class SparkStages<R extends Serializable> implements Stages, Stages
         };
         runner.startClaims(
                         stage,
-                        units,
+                        tables.atHomes(units),
                         new ClaimingStage.Tasks<>(
                                 tables::tasks, task, tables.spec().tuning().cores(), won))
                 .await();
