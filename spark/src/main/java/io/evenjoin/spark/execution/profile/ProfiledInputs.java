@@ -211,9 +211,5 @@ public final class ProfiledInputs implements AutoCloseable {
     @Override
     public void close() {
         profileShuffles.forEach(ProfileShuffle::remove);
-        streamed.ifPresent(StreamedJoin::close);
-=======
-        profileShuffle.ifPresent(ProfileShuffle::remove);
->>>>>>> main
     }
 }
