@@ -37,7 +37,7 @@ public final class BandValues {
         if (-MAX_EXACT_MICROS <= micros && micros < MAX_EXACT_MICROS) {
             return 2 * (micros * NanoBytes.NANOS_PER_MICRO + NanoTimes.nanos(time));
         }
-        return Long.signum(micros) * 2 * MAX_EXACT_MICROS * NanoBytes.NANOS_PER_MICRO + 2 * (micros >> 7) + 1;
+        return Long.signum(micros) * 2L * MAX_EXACT_MICROS * NanoBytes.NANOS_PER_MICRO + 2 * (micros >> 7) + 1;
     }
 
     /** The least rank of any greater value. */
