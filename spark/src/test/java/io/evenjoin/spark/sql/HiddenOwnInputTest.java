@@ -5,7 +5,6 @@ import static org.apache.spark.sql.functions.lit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -184,13 +183,15 @@ class HiddenOwnInputTest {
     }
 
     @Test
-    void aRerunThatReadsAnotherPartitionReplacesTheRowsThatWereAppendedSince() throws IOException {
+    void aRerunThatReadsAnotherPartitionAsksAndCanReplaceTheRowsThatWereAppendedSince() throws IOException {
         String other = folder.resolve("day=9/hour=0").toString();
         rows().selectExpr("k", "9L AS v").write().parquet(other);
         Dataset<Row> input = spark.read().parquet(other).selectExpr("k", "0L AS v", "int(k % 2) AS day", "0 AS hour");
         interrupt(input);
         appendToAReplacedPartition();
 
+        assertThatThrownBy(() -> addOne(input)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "keep");
         addOne(input);
 
         assertThat(counts()).isEqualTo("[[1,40], [9,40]]");
@@ -280,7 +281,6 @@ class HiddenOwnInputTest {
 
     /** It reads the folder where evenjoin does not see it, and its value changes the plan. */
     @Test
-    @KnownBug("K6")
     void soDoesOneWhosePlanThatConstantChanges() throws IOException {
         interrupt(rowsWithTheGreatestValue());
         spark.conf().set(Setting.READ_INCOMPLETE.key(), true);

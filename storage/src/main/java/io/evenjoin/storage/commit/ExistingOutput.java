@@ -62,7 +62,8 @@ record ExistingOutput(Set<Store.Entry> entries) {
                 || name.equals(Manifest.HIDDEN_NAME)
                 || name.equals(PendingCatalog.FOLDER)
                 || RunRecord.isFolderOfRuns(name)
-                || name.startsWith(RunReceipts.PREFIX)
+                || VoidJob.hasName(name)
+                || name.startsWith(OldRuns.RECEIPT)
                 || (!entry.folder() && MARKER.matcher(name).matches());
     }
 
