@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
-import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.hadoop.util.HadoopOutputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 
@@ -29,7 +31,7 @@ final class TwoColumns {
     static InputFile write(
             Path file, int rows, IntFunction<String> text, UnaryOperator<ExampleParquetWriter.Builder> options)
             throws IOException {
-        try (ParquetWriter<Group> writer = options.apply(ExampleParquetWriter.builder(new LocalOutputFile(file)))
+        try (ParquetWriter<Group> writer = options.apply(ExampleParquetWriter.builder(withoutChecksumFile(file)))
                 .withType(SCHEMA)
                 .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
                 .build()) {
@@ -39,5 +41,12 @@ final class TwoColumns {
             }
         }
         return new InputFile(file.toUri(), Files.size(file));
+    }
+
+    private static HadoopOutputFile withoutChecksumFile(Path file) throws IOException {
+        Configuration hadoop = new Configuration(false);
+        hadoop.set("fs.file.impl", RawLocalFileSystem.class.getName());
+        hadoop.setBoolean("fs.file.impl.disable.cache", true);
+        return HadoopOutputFile.fromPath(new org.apache.hadoop.fs.Path(file.toUri()), hadoop);
     }
 }
