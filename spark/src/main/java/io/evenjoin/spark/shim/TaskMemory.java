@@ -108,6 +108,10 @@ public final class TaskMemory extends MemoryConsumer implements AutoCloseable {
         owe(what, bytes);
     }
 
+    public boolean isOverdrawn() {
+        return !debts.isEmpty();
+    }
+
     private void owe(Object purpose, long bytes) {
         if (bytes <= 0) {
             repay(purpose);

@@ -30,6 +30,7 @@ public final class ClaimedUnits implements Iterator<WorkUnit>, AutoCloseable {
     private final List<Integer> taken = new ArrayList<>();
     private UnaryOperator<Object> driver;
     private int replies;
+    private boolean isLeaving;
 
     /** Null until the next unit has been claimed. */
     private ClaimAnswer answer;
@@ -74,8 +75,16 @@ public final class ClaimedUnits implements Iterator<WorkUnit>, AutoCloseable {
         return ahead;
     }
 
+    /** Makes the present unit the attempt's last. The driver gives the others to new tasks. */
+    public void claimNoMore() {
+        isLeaving = true;
+    }
+
     @Override
     public boolean hasNext() {
+        if (isLeaving && answer == null) {
+            return false;
+        }
         long startNanos = System.nanoTime();
         while (answer == null) {
             answer = claim();

@@ -101,7 +101,8 @@ public record TaskWork(
         TaskResources resources =
                 resources(kept + TaskMemory.reserve(context, bytes - kept).getUsed(), new ReusedArrays(), context);
         Iterator<Frame> frames = bucketCache.find(fetch, context).orElseGet(() -> shuffles.readRows(fetch, context));
-        Both<SpillableBuffer> buffers = SpillableBuffer.receive(spec, fetch, frames, resources);
+        Both<SpillableBuffer> buffers = SpillableBuffer.receive(
+                spec, fetch, new LargeFrames(spec.tuning(), context, () -> {}).charging(frames), resources);
         bucketCache.count(fetch, context);
         if (source.reduces()) {
             SemiJoinReduction reduced = new SemiJoinReduction(spec, operands.filter(), buffers, resources);
@@ -137,6 +138,12 @@ public record TaskWork(
         PairFilter condition = operands.filter();
         long kept = keepMinimum(context);
         ReusedArrays arrays = new ReusedArrays();
+        LargeFrames large = new LargeFrames(
+                spec.tuning(),
+                context,
+                () -> ClaimedUnits.ofThisTask()
+                        .filter(any -> !spec.tuning().fixedOrder())
+                        .ifPresent(ClaimedUnits::claimNoMore));
         return OutputBatches.<UnitInputs.Input>ofEach(() -> inputs, input -> {
             WorkUnit unit = input.unit();
             long wantedBytes =
@@ -146,7 +153,7 @@ public record TaskWork(
             TaskResources resources = resources(kept + memory.getUsed(), arrays, context);
             WorkUnit complete = unit instanceof WorkUnit.Padding padding ? withAllMatches(padding, context) : unit;
             TileJoin join = new TileJoin(spec, counting(condition, unit), complete, resources);
-            Iterator<Frame> frames = input.frames().apply(kept + memory.getUsed());
+            Iterator<Frame> frames = large.charging(input.frames().apply(kept + memory.getUsed()));
             DeferredRowsKeeper keeper = new DeferredRowsKeeper(spec, bucketCache, unit, join, context);
             // If the unit got all the memory that it wanted, its frames fit until it ends, and can then be cached.
             List<Frame> held = new ArrayList<>();
