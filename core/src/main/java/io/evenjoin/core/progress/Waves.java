@@ -9,16 +9,19 @@ import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.DiskForecast;
 import io.evenjoin.core.report.Units;
+import io.evenjoin.core.shuffle.Wave;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Cuts a join's keys into waves, so that the shuffle of each fits on the workers' disks. It rests on estimates, which
- * never change the result. All rows of a key are in one wave, and the null keys are in the first.
+ * never change the result. The null keys are in the first wave. A key that is larger than a wave, or the null keys, may get
+ * several {@link Wave}s of their own, which come last.
  */
 public final class Waves {
     /** Each wave scans both tables, so more would take longer than finding a larger disk. */
@@ -51,7 +54,7 @@ public final class Waves {
      */
     public record Rows(double bytes, double nullShare) {}
 
-    public record Plan(List<KeyRanges> waves, DiskForecast forecast) {}
+    public record Plan(List<Wave> waves, DiskForecast forecast) {}
 
     /** @param keys those that are left to join */
     public Waves(JoinSpec spec, Profile profile, Both<Rows> sides, KeyRanges keys) {
@@ -75,9 +78,9 @@ public final class Waves {
     }
 
     /** Cuts the positions into equal parts, whatever they hold. */
-    public static List<KeyRanges> exactly(int count, KeyRanges keys) {
+    public static List<Wave> exactly(int count, KeyRanges keys) {
         return IntStream.range(0, count)
-                .mapToObj(wave -> part(keys, wave * POSITIONS / count, (wave + 1) * POSITIONS / count))
+                .mapToObj(wave -> Wave.of(part(keys, wave * POSITIONS / count, (wave + 1) * POSITIONS / count)))
                 .toList();
     }
 
@@ -92,16 +95,50 @@ public final class Waves {
                         .filter(free -> free >= median || bytes <= MAX_WAVES_FOR_FEW_DISKS * usedDisks * free)
                         .findFirst()
                         .orElseThrow();
-        List<KeyRanges> waves = cut(bytes / Math.max(1, Math.min(MAX_WAVES, Math.ceil(bytes / Math.max(1, room)))));
+        List<Wave> divided = divided(room);
+        KeyRanges others = divided.stream().map(Wave::keys).reduce(keys, KeyRanges::without);
+        double count = Math.max(1, Math.min(MAX_WAVES - divided.size(), Math.ceil(bytes(others) / Math.max(1, room))));
+        List<Wave> waves = Stream.concat(
+                        cut(others, bytes(others) / count).stream().map(Wave::of), divided.stream())
+                .toList();
         double free = workers
                 * ascending.stream().mapToDouble(Double::doubleValue).average().orElseThrow();
-        return new Plan(waves, new DiskForecast(bytes, free, waves.size(), refusal(bytes, free)));
+        return new Plan(waves, new DiskForecast(bytes, free, waves.size(), refusal(others, bytes, free)));
     }
 
-    /** It leaves no margin, so that a join which may fit is tried. */
-    private Optional<String> refusal(double bytes, double freeBytes) {
+    /** Returns the waves of the keys that are larger than one, and can be divided. None if they would be too many. */
+    private List<Wave> divided(double room) {
+        List<Wave> waves = new ArrayList<>();
+        if (keys.hasNulls() && nullBytes > room) {
+            addParts(KeyRanges.between(0, 0, true), Both.of(side -> true), nullBytes / room, waves);
+        }
+        for (KeyCount key : frequent) {
+            Both<Double> bytes = Both.of(side -> spec.dropsRepeats(side)
+                    ? 0
+                    : key.rows(side) * sides.on(side).bytes());
+            Side larger = bytes.left() >= bytes.right() ? Side.LEFT : Side.RIGHT;
+            double spare = room - bytes.on(larger.other());
+            if (keys.contains(key.hash()) && routedBytes(key) > room && spare > 0 && Wave.mayDivide(spec, larger)) {
+                KeyRanges alone = new KeyRanges(new long[0], new long[] {key.hash()}, false);
+                addParts(alone, Both.of(side -> side == larger), bytes.on(larger) / spare, waves);
+            }
+        }
+        return waves.size() < MAX_WAVES ? waves : List.of();
+    }
+
+    private static void addParts(KeyRanges key, Both<Boolean> divided, double parts, List<Wave> waves) {
+        int count = (int) Math.min(MAX_WAVES, Math.ceil(parts));
+        IntStream.range(0, count).forEach(part -> waves.add(new Wave(key, divided, part, count)));
+    }
+
+    /**
+     * It leaves no margin, so that a join which may fit is tried.
+     *
+     * @param undivided the keys whose rows are all in one wave
+     */
+    private Optional<String> refusal(KeyRanges undivided, double bytes, double freeBytes) {
         double ofOneKey = frequent.stream()
-                .filter(key -> keys.contains(key.hash()))
+                .filter(key -> undivided.contains(key.hash()))
                 .mapToDouble(this::routedBytes)
                 .max()
                 .orElse(0);
@@ -120,7 +157,7 @@ public final class Waves {
     }
 
     /** Makes waves of about this size. One ends early if a frequent key follows, and is larger only if it has just one. */
-    private List<KeyRanges> cut(double waveBytes) {
+    private List<KeyRanges> cut(KeyRanges some, double waveBytes) {
         // Without some play, the ends that the waves leave unused would add up to one more.
         double most = 1.05 * waveBytes;
         List<KeyRanges> waves = new ArrayList<>();
@@ -128,9 +165,9 @@ public final class Waves {
             long to = from + 1;
             for (long step = POSITIONS; step > 0; step /= 2) {
                 long further = Math.min(POSITIONS, to + step);
-                to = bytes(part(keys, from, further)) <= most ? further : to;
+                to = bytes(part(some, from, further)) <= most ? further : to;
             }
-            waves.add(part(keys, from, to));
+            waves.add(part(some, from, to));
             from = to;
         }
         return waves;

@@ -2,10 +2,10 @@ package io.evenjoin.core.round;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.filter.UnroutedRows;
-import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.shuffle.Wave;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -42,19 +42,19 @@ public final class Rounds {
             Stages stages,
             RowAccounting accounting,
             Supplier<List<UnroutedRows>> unrouted) {
-        run(fromEstimates, profile, KeyRanges.ALL, stages, accounting, unrouted);
+        run(fromEstimates, profile, Wave.ALL, stages, accounting, unrouted);
     }
 
-    /** Runs one wave, which scans both tables and joins only these keys. All waves of a join share its accounting. */
+    /** Runs one wave, which scans both tables and joins only its own rows. All waves of a join share its accounting. */
     public static void run(
             Planner fromEstimates,
             Profile profile,
-            KeyRanges keys,
+            Wave wave,
             Stages stages,
             RowAccounting accounting,
             Supplier<List<UnroutedRows>> unrouted) {
-        accounting.beginWave();
-        ShuffleCounts counts = TwoPassRouting.routeInput(fromEstimates, profile, keys, stages, accounting);
+        accounting.beginWave(wave);
+        ShuffleCounts counts = TwoPassRouting.routeInput(fromEstimates, profile, wave, stages, accounting);
         Planner planner = new Planner(fromEstimates.spec(), Both.of(counts::meanRowBytes));
         JobSize jobSize = new JobSize(planner.spec(), counts);
         double coldKeyPairs = DryRuns.mostPairsOfColdKey(planner.spec(), profile, counts.routes());

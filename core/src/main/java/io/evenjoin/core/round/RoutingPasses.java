@@ -6,6 +6,7 @@ import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.shuffle.Routes;
+import io.evenjoin.core.shuffle.Wave;
 import io.evenjoin.core.spec.HostShuffle;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.task.ScanTasks;
@@ -65,7 +66,7 @@ record RoutingPasses(int ranges, Routes routes) {
         int cores = tuning.cores() * (int) Math.max(1, Math.min(times, tuning.maxBuckets() / tuning.cores()));
         return new Planner(planner.spec().with(tuning.withCores(cores)), planner.rowBytes())
                 .firstRound(profile)
-                .only(keys);
+                .only(Wave.of(keys));
     }
 
     /** Returns how many groups of mappers the second pass is planned for. */

@@ -13,6 +13,7 @@ import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.shuffle.Wave;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.stream.StreamedRows;
 import io.evenjoin.core.stream.UnpairedTableRows;
@@ -62,6 +63,7 @@ public final class RowAccounting {
     private ShuffleCounts scan;
 
     private ShuffleCounts firstScan;
+    private Wave wave = Wave.ALL;
     private int waves;
     private int mostRounds;
     private long routedBytes;
@@ -75,7 +77,8 @@ public final class RowAccounting {
         this.spec = spec;
     }
 
-    void beginWave() {
+    void beginWave(Wave next) {
+        wave = next;
         waves++;
         rounds.clear();
         scan = null;
@@ -86,8 +89,9 @@ public final class RowAccounting {
             scan = Objects.requireNonNullElse(scan, counts);
             firstScan = Objects.requireNonNullElse(firstScan, scan);
             routedBytes += counts.bytesRouted();
-            ofRoutedRows = ofRoutedRows.plus(
-                    RowCounts.NONE.withInput(counts.rowsRouted(Side.LEFT), counts.rowsRouted(Side.RIGHT)));
+            Both<Long> firstRouted =
+                    Both.of(side -> wave.repeats(side) && wave.part() > 0 ? 0 : counts.rowsRouted(side));
+            ofRoutedRows = ofRoutedRows.plus(RowCounts.NONE.withInput(firstRouted.left(), firstRouted.right()));
         }
         for (Side side : Side.values()) {
             long routed = counts.rowsRouted(side);
@@ -218,6 +222,9 @@ public final class RowAccounting {
         for (Side side : Side.values()) {
             decided(side, rows.on(side).unpaired() + rows.on(side).omitted());
             deferred(side, rows.on(side).deferred());
+            require(
+                    wave.repeats(side) ? rows.on(side).unpaired() : 0,
+                    "rows of a divided key had no partner in one of its waves");
         }
         if (unit instanceof WorkUnit.Chunks chunks && !outcome.remainder().exists()) {
             uncoveredPairs = uncoveredPairs.subtract(

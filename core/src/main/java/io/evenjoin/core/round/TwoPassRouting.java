@@ -13,6 +13,7 @@ import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.round.Stages.Source;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.shuffle.Wave;
 import io.evenjoin.core.spec.HostShuffle;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.task.TaskCost;
@@ -53,17 +54,17 @@ public final class TwoPassRouting {
 
     /** Routes both tables for the first round, in two passes if that pays. */
     public static ShuffleCounts routeInput(Planner planner, Profile profile, Stages stages, RowAccounting accounting) {
-        return routeInput(planner, profile, KeyRanges.ALL, stages, accounting);
+        return routeInput(planner, profile, Wave.ALL, stages, accounting);
     }
 
     static ShuffleCounts routeInput(
-            Planner planner, Profile profile, KeyRanges keys, Stages stages, RowAccounting accounting) {
-        RoutingPasses passes = RoutingPasses.of(planner, profile, keys);
+            Planner planner, Profile profile, Wave wave, Stages stages, RowAccounting accounting) {
+        RoutingPasses passes = RoutingPasses.of(planner, profile, wave.keys());
         if (passes.ranges() == 0) {
-            return stages.routeInput(passes.routes());
+            return stages.routeInput(passes.routes().only(wave));
         }
         ShuffleCounts ranges =
-                stages.routeInput(Routes.ofRanges(passes.ranges()).only(keys));
+                stages.routeInput(Routes.ofRanges(passes.ranges()).only(wave));
         List<Source> sources = sources(ranges, planner.spec().tuning());
         ranges.buckets().keepOnlyTotals();
         ShuffleCounts counts = stages.routeAgain(passes.routes(), sources);

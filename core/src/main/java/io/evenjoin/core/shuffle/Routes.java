@@ -20,7 +20,7 @@ import java.util.List;
  * @param buckets their number; zero in a later round unless a bucket has deferred more than
  *     single keys
  * @param joinedBelow for each bucket of the previous round, the {@link KeyOrder rank} below which it joined its keys
- * @param keys the only keys that are routed
+ * @param wave the only rows that are routed
  */
 public record Routes(
         int round,
@@ -29,7 +29,7 @@ public record Routes(
         List<HotRoute> hotRoutes,
         int partitions,
         long[] joinedBelow,
-        KeyRanges keys)
+        Wave wave)
         implements Serializable {
     /** Routes of all keys. */
     public Routes(
@@ -39,7 +39,7 @@ public record Routes(
             List<HotRoute> hotRoutes,
             int partitions,
             long[] joinedBelow) {
-        this(round, buckets, nullKeys, hotRoutes, partitions, joinedBelow, KeyRanges.ALL);
+        this(round, buckets, nullKeys, hotRoutes, partitions, joinedBelow, Wave.ALL);
     }
 
     /** Routes with one partition for each side's null keys. */
@@ -123,7 +123,11 @@ public record Routes(
         return new Routes(0, ranges, List.of(), firstHotPartition(ranges), new long[0]);
     }
 
-    public Routes only(KeyRanges routed) {
+    public KeyRanges keys() {
+        return wave.keys();
+    }
+
+    public Routes only(Wave routed) {
         return new Routes(round, buckets, nullKeys, hotRoutes, partitions, joinedBelow, routed);
     }
 

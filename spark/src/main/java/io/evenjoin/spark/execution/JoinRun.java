@@ -19,6 +19,7 @@ import io.evenjoin.core.round.LazyStages;
 import io.evenjoin.core.round.Rounds;
 import io.evenjoin.core.round.RowAccounting;
 import io.evenjoin.core.round.Stages;
+import io.evenjoin.core.shuffle.Wave;
 import io.evenjoin.core.size.SizeForecast;
 import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.core.spec.JoinSpec;
@@ -218,7 +219,7 @@ public final class JoinRun implements AutoCloseable {
             new WaveRun<>(accounting, resumption, ofMappers, ledger, progress)
                     .run(
                             plan instanceof JoinPlan.Streamed
-                                    ? List.of(keys)
+                                    ? List.of(Wave.of(keys))
                                     : waves.plan(planner(profile), input.profile(), !plan.routesAllRows(), keys),
                             planner(profile),
                             stages);

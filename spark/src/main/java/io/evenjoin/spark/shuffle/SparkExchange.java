@@ -29,7 +29,7 @@ record SparkExchange(StageRunner runner) implements Exchange {
     @Override
     public Stage<Shuffle> write(
             Kind kind, String stage, RDD<Frame> mappers, List<TaskCost> costs, int partitions, EarlyFetch early) {
-        ShuffleCompression compression = ShuffleCompression.of(mappers.context(), SQLConf.get());
+        ShuffleCompression compression = ShuffleCompression.of(mappers.context(), SQLConf.get(), runner.savesDisk());
         return runner.startMappers(
                 stage,
                 new MappedRdd<>(mappers, (frames, task) -> records(frames, early, task)),

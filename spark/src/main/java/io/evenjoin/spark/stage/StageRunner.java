@@ -55,6 +55,7 @@ public final class StageRunner {
     private final boolean speculates;
     private final BooleanSupplier computesSide;
     private final long joinStartNanos = System.nanoTime();
+    private boolean savesDisk;
     private CompletableFuture<Void> allJobsEnded = CompletableFuture.completedFuture(null);
 
     /** @param computesSide whether some tasks run Spark's operators, which may have effects */
@@ -83,6 +84,15 @@ public final class StageRunner {
                 && !spark.isLocal()
                 && !spark.getConf().contains("spark.speculation")
                 && !MapStage.isShuffleRemote();
+    }
+
+    /** Says whether later shuffles are to be as small as they can be. */
+    public void saveDisk(boolean saves) {
+        savesDisk = saves;
+    }
+
+    public boolean savesDisk() {
+        return savesDisk;
     }
 
     static boolean takesClaims(SQLConf conf) {

@@ -245,7 +245,7 @@ class ResumeTest {
     }
 
     @Test
-    void aShuffleOfThreeTimesTheDiskTakesWavesAndOneKeyTooLargeIsRefused() {
+    void aShuffleOfThreeTimesTheDiskTakesWavesAndOneOfAHundredTimesIsRefused() {
         Tables tables = tables(0).writtenBy(spark);
         Trial whole = trial(tables, "*");
         long bytes = whole.committed(JoinProgress.NONE).shuffledBytes();
@@ -255,7 +255,7 @@ class ResumeTest {
 
         assertThatThrownBy(() -> trial.with(Setting.LOCAL_DISK_BYTES, "" + bytes / 100)
                         .committed((stage, fraction) -> stages.add(stage)))
-                .hasMessageContainingAll("SHUFFLE_TOO_LARGE", "kB", "The rows of one key need about");
+                .hasMessageContainingAll("SHUFFLE_TOO_LARGE", "kB", "Even in 64 waves it needs about");
         JoinReport report = trial.with(Setting.LOCAL_DISK_BYTES, "" + bytes / 3).committed(NEVER_STARTS_OVER);
 
         assertThat(stages).doesNotContain("route 1");
@@ -263,6 +263,89 @@ class ResumeTest {
                 .extracting(StageSpan::name)
                 .filteredOn("route 1"::equals)
                 .hasSizeBetween(3, 6);
+    }
+
+    /** Four fifths of one side have one key, or a null. The disk has room for a quarter of the shuffle. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            FULL  | LEFT  | 0    | true                                                    | off
+            FULL  | RIGHT | 0    | true                                                    | always
+            FULL  | LEFT  | NULL | l_v < r_v                                               | off
+            LEFT  | LEFT  | 0    | r_time BETWEEN l_time AND l_time + INTERVAL 2 MINUTE    | off
+            INNER | RIGHT | 0    | l_v < r_v                                               | always
+            ANTI  | LEFT  | 0    | l_v < r_v                                               | off
+            SEMI  | LEFT  | 0    | true                                                    | off
+            """)
+    void aKeyThatIsLargerThanTheDiskIsDividedAmongWaves(
+            JoinType type, Side large, String key, String condition, String twoPasses) {
+        Trial trial = onAQuarterOfTheDisk(
+                        trial(skewed(large, key), new Query(type, "l_k0 = r_k0 AND " + condition, "*")))
+                .with(Setting.HOST_SHUFFLE, twoPasses);
+
+        assertThat(waves(trial.committed(NEVER_STARTS_OVER))).isBetween(4L, 20L);
+    }
+
+    /** Whether a right row is padded would depend on all the waves. */
+    @Test
+    void aKeyIsNotDividedIfItsPartnersMayBePadded() {
+        Trial trial = onAQuarterOfTheDisk(
+                trial(skewed(Side.LEFT, "0"), new Query(JoinType.FULL, "l_k0 = r_k0 AND l_v < r_v", "*")));
+
+        assertThatThrownBy(() -> trial.committed(NEVER_STARTS_OVER))
+                .hasMessageContaining("The rows of one key need about");
+    }
+
+    @Test
+    void aKeyOfWhichSomeWavesHaveRunIsJoinedAgainWhole() {
+        Trial trial = onAQuarterOfTheDisk(trial(skewed(Side.LEFT, "0"), new Query(JoinType.FULL, "l_k0 = r_k0", "*")));
+        assertThatThrownBy(() -> trial.committed((stage, fraction) -> {
+                    if (fraction > 0.7) {
+                        failingAt(stage, ErrorCode.INTERRUPTED).update(stage, fraction);
+                    }
+                }))
+                .hasMessageContaining("stopped by the test");
+
+        assertThat(written(trial.committed(NEVER_STARTS_OVER))).isStrictlyBetween(0.5, 1.0);
+    }
+
+    @Test
+    void aShuffleIsCompressedBeforeItGetsWaves() {
+        Tables tables = new Tables(
+                        folder,
+                        List.of(KeyType.TEXT),
+                        Both.of(side -> new Tables.Recipe(100, 2, "id", "id", List.of(Payload.FAT), 1)))
+                .writtenBy(spark);
+        Trial trial = onAQuarterOfTheDisk(trial(tables, "*"));
+
+        assertThat(waves(trial.with(Setting.SHUFFLE_COMPRESSION, "auto").committed(NEVER_STARTS_OVER)))
+                .isOne();
+    }
+
+    private Tables skewed(Side large, String key) {
+        String many = "if(id % 5 > 0, " + key + ", id)";
+        return new Tables(
+                        folder,
+                        List.of(KeyType.TEXT),
+                        Both.of(side -> side == large
+                                ? new Tables.Recipe(8000, 2, many, "id", List.of(), 1)
+                                : new Tables.Recipe(600, 2, "if(id < 3, 0, id * 5)", "id", List.of(), 1)))
+                .writtenBy(spark);
+    }
+
+    private static Trial onAQuarterOfTheDisk(Trial trial) {
+        long bytes = trial.with(Setting.WAVES, "1")
+                .with(Setting.HOST_SHUFFLE, "off")
+                .committed(JoinProgress.NONE)
+                .shuffledBytes();
+        FileUtil.fullyDelete(trial.out().toFile());
+        return trial.with(Setting.WAVES, "auto").with(Setting.LOCAL_DISK_BYTES, "" + bytes / 4);
+    }
+
+    private static long waves(JoinReport report) {
+        return report.stages().stream()
+                .map(StageSpan::name)
+                .filter("route 1"::equals)
+                .count();
     }
 
     /** The disk has room for the result and three quarters of the shuffle. */

@@ -15,6 +15,7 @@ import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.progress.Waves;
 import io.evenjoin.core.report.DiskForecast;
 import io.evenjoin.core.round.TwoPassRouting;
+import io.evenjoin.core.shuffle.Wave;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.profile.ProfiledInputs;
@@ -31,6 +32,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
 
@@ -71,8 +73,12 @@ public record WavePlanner(
         return Optional.of((int) count);
     }
 
-    /** @param routed the profile of the rows that are to be routed */
-    public List<KeyRanges> plan(Planner planner, Profile routed, boolean keysFirst, KeyRanges keys) {
+    /**
+     * Also has the join's shuffles compressed, if that spares a wave.
+     *
+     * @param routed the profile of the rows that are to be routed
+     */
+    public List<Wave> plan(Planner planner, Profile routed, boolean keysFirst, KeyRanges keys) {
         Optional<Integer> count = fixedCount(planner.spec());
         if (count.isPresent()) {
             return Waves.exactly(count.get(), keys);
@@ -80,13 +86,15 @@ public record WavePlanner(
         double roughBytes = routed.rows().left() * planner.rowBytes().left()
                 + routed.rows().right() * planner.rowBytes().right();
         if (roughBytes < SMALL_BYTES && Setting.LOCAL_DISK_BYTES.number(conf) <= 0) {
-            return List.of(keys);
+            return List.of(Wave.of(keys));
         }
         List<Double> free = freeBytes();
         if (ROUGH_ERROR * roughBytes < Collections.min(free) * workerCount()) {
-            return List.of(keys);
+            return List.of(Wave.of(keys));
         }
-        Waves.Plan plan = measured(planner, routed, keysFirst, keys).fitting(free, workerCount());
+        Measured measured = measured(planner, routed, keysFirst, keys, free);
+        Waves.Plan plan = measured.plan();
+        runner.saveDisk(measured.savesDisk());
         if (plan.forecast().refusal().isPresent()) {
             throw new EvenJoinException(
                     ErrorCode.SHUFFLE_TOO_LARGE,
@@ -98,8 +106,8 @@ public record WavePlanner(
     }
 
     public DiskForecast forecast(Planner planner, Profile routed, boolean keysFirst) {
-        DiskForecast auto = measured(planner, routed, keysFirst, KeyRanges.ALL)
-                .fitting(freeBytes(), workerCount())
+        DiskForecast auto = measured(planner, routed, keysFirst, KeyRanges.ALL, freeBytes())
+                .plan()
                 .forecast();
         double free = MapStage.keepsShuffleOnWorkers(spark) ? auto.freeBytes() : Double.POSITIVE_INFINITY;
         return fixedCount(planner.spec())
@@ -119,24 +127,28 @@ public record WavePlanner(
         return MapStage.keepsShuffleOnWorkers(spark) ? count : count.or(() -> Optional.of(1));
     }
 
-    private Waves measured(Planner planner, Profile routed, boolean keysFirst, KeyRanges keys) {
-        boolean isCompressed = switch (Setting.SHUFFLE_COMPRESSION.choice(conf, "auto", "none", "lz4", "zstd")) {
-            case "none" -> spark.getConf().getBoolean("spark.shuffle.compress", true);
-            case "auto" -> spark.getConf().getBoolean("spark.shuffle.compress", true) || !spark.isLocal();
-            default -> true;
-        };
-        Both<Waves.Rows> sides =
-                RoutedSample.take(runner, inputs.withDictionaries(), inputs.scanWithIds(), isCompressed);
+    private record Measured(Waves.Plan plan, boolean savesDisk) {}
+
+    /** Compressing costs less than scanning the tables once more. */
+    private Measured measured(Planner planner, Profile routed, boolean keysFirst, KeyRanges keys, List<Double> free) {
+        Both<RoutedSample> samples = RoutedSample.take(runner, conf, inputs.withDictionaries(), inputs.scanWithIds());
         int copies = TwoPassRouting.passes(planner, routed);
         // Under keys first, neither null keys nor a frequent key that one side lacks may be routed at all.
         List<KeyCount> certain = routed.keys().stream()
                 .filter(key -> !keysFirst || (key.leftRows() > 0 && key.rightRows() > 0))
                 .toList();
-        return new Waves(
-                planner.spec(),
-                new Profile(routed.rows(), routed.unseenRows(), certain),
-                sides.map(rows -> new Waves.Rows(copies * rows.bytes(), keysFirst ? 0 : rows.nullShare())),
-                keys);
+        Function<Boolean, Waves.Plan> planned = savesDisk -> new Waves(
+                        planner.spec(),
+                        new Profile(routed.rows(), routed.unseenRows(), certain),
+                        samples.map(sample -> sample.average(savesDisk))
+                                .map(rows -> new Waves.Rows(copies * rows.bytes(), keysFirst ? 0 : rows.nullShare())),
+                        keys)
+                .fitting(free, workerCount());
+        Waves.Plan usual = planned.apply(false);
+        Waves.Plan compressed = planned.apply(true);
+        boolean savesDisk = compressed.waves().size() < usual.waves().size()
+                || usual.forecast().refusal().isPresent();
+        return new Measured(savesDisk ? compressed : usual, savesDisk);
     }
 
     private int workerCount() {

@@ -2,7 +2,6 @@ package io.evenjoin.spark.execution.wave;
 
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.filter.UnroutedRows;
-import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.progress.FinishedKeys;
 import io.evenjoin.core.report.RowCounts;
@@ -10,6 +9,7 @@ import io.evenjoin.core.round.KeyTracker;
 import io.evenjoin.core.round.Rounds;
 import io.evenjoin.core.round.RowAccounting;
 import io.evenjoin.core.round.Stages;
+import io.evenjoin.core.shuffle.Wave;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.spark.execution.ledger.FileLedger;
 import io.evenjoin.spark.execution.ledger.MapperOutput;
@@ -45,6 +45,9 @@ public final class WaveRun<R> implements SparkStages.KeyListener<Projected<R>> {
     private long projectedRows;
     private int steps;
 
+    /** Whether the present wave is one of several parts of a key, which only finish together. */
+    private boolean isPart;
+
     public WaveRun(
             RowAccounting accounting,
             Resumption<R> resumption,
@@ -59,7 +62,7 @@ public final class WaveRun<R> implements SparkStages.KeyListener<Projected<R>> {
         finished = resumption.earlierKeys();
     }
 
-    public void run(List<KeyRanges> waves, Planner planner, SparkStages<Projected<R>> stages) {
+    public void run(List<Wave> waves, Planner planner, SparkStages<Projected<R>> stages) {
         RoutedInput input = stages.tables().input();
         if (resumption.mayRecord()) {
             stages.tell(this);
@@ -70,6 +73,7 @@ public final class WaveRun<R> implements SparkStages.KeyListener<Projected<R>> {
         }
         for (int wave = 0; wave < waves.size(); wave++) {
             int number = wave;
+            isPart = waves.get(wave).parts() > 1;
             progress.beginWave(wave, waves.size());
             if (wave > 0) {
                 stages.tables().clear();
@@ -87,11 +91,14 @@ public final class WaveRun<R> implements SparkStages.KeyListener<Projected<R>> {
                         + routed().right()
                         - finished.rows().left()
                         - finished.rows().right();
-                steps = resumption.steps(rows, waves.size());
+                steps = isPart ? 1 : resumption.steps(rows, waves.size());
                 return unrouted;
             });
-            finished = new FinishedKeys(finished.ranges().union(waves.get(wave)), routed());
-            add(ledger.takeUnrecorded(), () -> FinishedKeys.NONE);
+            if (waves.get(wave).isLastPart()) {
+                finished =
+                        new FinishedKeys(finished.ranges().union(waves.get(wave).keys()), routed());
+                add(ledger.takeUnrecorded(), () -> FinishedKeys.NONE);
+            }
             resumption.recordIfDue();
         }
     }
@@ -103,6 +110,9 @@ public final class WaveRun<R> implements SparkStages.KeyListener<Projected<R>> {
 
     @Override
     public void won(KeyTracker tracker, Stages.Claimed attempt, FileLedger.Entry<Projected<R>> files) {
+        if (isPart) {
+            return;
+        }
         tracked.add(files);
         List<Integer> complete = tracker.add(tracked.size() - 1, attempt);
         add(ledger.takeUnrecorded(complete.stream().map(tracked::get).toList()), tracker::finished);
