@@ -2,6 +2,7 @@ package io.evenjoin.reference.generate;
 
 import io.evenjoin.reference.JobRunner;
 import io.evenjoin.reference.duckdb.DuckDb;
+import io.evenjoin.storage.store.CommitWitness;
 import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.table.AtomicCopy;
 import java.io.IOException;
@@ -52,6 +53,7 @@ public record SlicedWorkload(Workload workload, BigDecimal scale, long seed, Wor
             for (Path table : tables) {
                 rename(files, new Path(staging, table.getName()), table);
             }
+            CommitWitness.leaveIn(files);
             return tables;
         } finally {
             files.delete(staging, true);
@@ -73,7 +75,7 @@ public record SlicedWorkload(Workload workload, BigDecimal scale, long seed, Wor
         String attempt = staging + "/" + TaskContext.get().taskAttemptId();
         try (DuckDb duckDb = DuckDb.forTask()) {
             for (var table : slice.write(duckDb, duckDb.scratch(), scale, seed)) {
-                new AtomicCopy(hadoop, "file:" + table, attempt + "/" + table.getFileName()).run();
+                new AtomicCopy(hadoop, "file:" + table, attempt + "/" + table.getFileName()).runUnwitnessed();
             }
         }
         return attempt;

@@ -4,8 +4,12 @@ import static org.apache.hadoop.hdfs.client.HdfsClientConfigKeys.DFS_NAMENODE_KE
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Comparator;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
@@ -24,8 +28,8 @@ public final class CommitWitness {
 
     private CommitWitness() {}
 
-    public static void leaveIn(DistributedFileSystem hdfs) {
-        if (!isOursWithOneNameNode(hdfs)) {
+    public static void leaveIn(FileSystem files) {
+        if (!(files instanceof DistributedFileSystem hdfs) || !isOursWithOneNameNode(hdfs)) {
             return;
         }
         Path own = new Path("/" + NAME, UUID.randomUUID().toString());
@@ -37,16 +41,26 @@ public final class CommitWitness {
                     .build()) {
                 block.write(0);
             }
-            long ownId = idOf(hdfs.getFileStatus(own));
-            for (FileStatus other : hdfs.listStatus(own.getParent())) {
-                if (idOf(other) < ownId) {
-                    hdfs.delete(other.getPath(), false);
-                }
+            List<Path> byAge = Stream.of(hdfs.listStatus(own.getParent()))
+                    .sorted(Comparator.comparingLong(CommitWitness::idOf))
+                    .map(FileStatus::getPath)
+                    .toList();
+            for (Path older : toDelete(byAge, hdfs.makeQualified(own))) {
+                hdfs.delete(older, false);
             }
         } catch (IOException failure) {
             // The commit has happened. Usually a newer witness has deleted this one, and so stands for it.
             LoggerFactory.getLogger(CommitWitness.class).info("Could not write {}", own, failure);
         }
+    }
+
+    /**
+     * A witness stands for all older ones. Only the newest deletes them all, and any other just the one before it, so that
+     * many commits at once do not each delete all the others' witnesses.
+     */
+    static <T> List<T> toDelete(List<T> oldestFirst, T own) {
+        int older = Math.max(0, oldestFirst.indexOf(own));
+        return oldestFirst.subList(older == oldestFirst.size() - 1 ? 0 : Math.max(0, older - 1), older);
     }
 
     /** A client knows the realm of its default file system. The name of a service with standbys has no port. */

@@ -139,6 +139,13 @@ public final class AtomicCopy {
 
     /** Returns the number of bytes copied. */
     public long run() throws IOException {
+        long bytes = runUnwitnessed();
+        CommitWitness.leaveIn(to);
+        return bytes;
+    }
+
+    /** Likewise, for one of many parts that the caller publishes together. It must then leave the {@link CommitWitness}. */
+    public long runUnwitnessed() throws IOException {
         if (!exists(from, source)) {
             throw new EvenJoinException(ErrorCode.MISSING_INPUT, source + " does not exist.", "Check the path.");
         }
@@ -322,7 +329,6 @@ public final class AtomicCopy {
             new ReplicaCheck(hdfs, configuration).awaitSpread(staged);
             // The plain rename would move it into a folder that has appeared meanwhile.
             hdfs.rename(staged, target, Rename.NONE);
-            CommitWitness.leaveIn(hdfs);
         } else {
             forceAll(local(staged));
             Files.move(local(staged), local(target));
