@@ -47,7 +47,7 @@ record FileBytes(
     /** It serves one positioned read at a time, and in Hadoop 3.5 the ranges of a vectored read wait for one another too. */
     private static final String CLASSIC_S3A_STREAM = "org.apache.hadoop.fs.s3a.S3AInputStream";
 
-    private FileBytes(FSDataInputStream stream) {
+    FileBytes(FSDataInputStream stream) {
         this(
                 stream,
                 false,

@@ -49,6 +49,7 @@ public final class InputParquetFile implements AutoCloseable {
     private final Path path;
     private final Configuration hadoop;
     private final FileBytes bytes;
+    private final StreamReuse reuse;
     private final boolean prefetches;
     private final ChunkPrefetcher prefetcher;
     private final Optional<Opened> earlier;
@@ -57,10 +58,12 @@ public final class InputParquetFile implements AutoCloseable {
         this.file = file;
         this.hadoop = hadoop;
         path = new Path(file.path());
+        reuse = new StreamReuse(file, hadoop);
         prefetches = ChunkPrefetcher.isUsedFor(file, hadoop);
         earlier = prefetches ? OpenedObjects.find(file, hadoop) : Optional.empty();
         try {
-            bytes = FileBytes.open(path, earlier.flatMap(Opened::status), hadoop);
+            Optional<FileBytes> idle = reuse.take();
+            bytes = idle.isPresent() ? idle.get() : FileBytes.open(path, earlier.flatMap(Opened::status), hadoop);
         } catch (IOException failure) {
             throw explainOpening(failure);
         }
@@ -107,7 +110,10 @@ public final class InputParquetFile implements AutoCloseable {
 
     /** Reads the footer. The version is checked after opening, or another file could take the name in between. */
     Optional<Footer> footer() {
-        requireUnchanged(bytes.pinned());
+        if (!readsListedBlocks()) {
+            requireUnchanged(bytes.pinned());
+        }
+        reuse.allow();
         return earlier.map(opened -> new Footer(opened.footer())).or(this::readFooter);
     }
 
@@ -207,6 +213,7 @@ public final class InputParquetFile implements AutoCloseable {
     }
 
     RuntimeException explain(RuntimeException failure) {
+        reuse.forbid();
         if (failure instanceof UncheckedIOException || failure instanceof EvenJoinException) {
             return failure;
         }
@@ -245,6 +252,13 @@ public final class InputParquetFile implements AutoCloseable {
         return new UncheckedIOException(failure);
     }
 
+    private boolean readsListedBlocks() {
+        FileVersion listed = file.version();
+        return listed != null
+                && listed.lengthBytes() == file.lengthBytes()
+                && Failable.getAsBoolean(() -> listed.isReadBy(bytes.stream()));
+    }
+
     private void requireUnchanged() {
         requireUnchanged(Optional.empty());
     }
@@ -264,7 +278,7 @@ public final class InputParquetFile implements AutoCloseable {
     public void close() {
         try {
             prefetcher.release();
-            bytes.close();
+            reuse.keepOrClose(bytes);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

@@ -11,12 +11,15 @@ import java.util.List;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.EtagSource;
+import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.util.functional.RemoteIterators;
 
@@ -39,6 +42,9 @@ public record FileVersion(long lengthBytes, long modifiedMillis, String identity
     private static final class Touched extends Exception {
         private static final long serialVersionUID = 1;
     }
+
+    /** Opening a file gives its first ten blocks, of 128 MiB by default. Each further ten would take a request. */
+    private static final long MAX_BYTES_LOCATED_AT_ONCE = 10 * (128L << 20);
 
     /** How often a write starts over because its input may have been only touched. */
     public static final int MAX_RESTARTS = 3;
@@ -89,9 +95,11 @@ public record FileVersion(long lengthBytes, long modifiedMillis, String identity
     /** HDFS changes a file only at its end, and each such change gives it another last block or generation stamp. */
     private static String lastBlock(FileStatus file) {
         LocatedBlocks blocks = file instanceof HdfsLocatedFileStatus located ? located.getLocatedBlocks() : null;
-        return blocks == null || blocks.getLastLocatedBlock() == null
-                ? ""
-                : " " + blocks.getLastLocatedBlock().getBlock().getLocalBlock();
+        return blocks == null || blocks.getLastLocatedBlock() == null ? "" : describe(blocks.getLastLocatedBlock());
+    }
+
+    private static String describe(LocatedBlock block) {
+        return " " + block.getBlock().getLocalBlock();
     }
 
     public static EvenJoinException changed(Path file, Throwable cause) {
@@ -100,6 +108,20 @@ public record FileVersion(long lengthBytes, long modifiedMillis, String identity
                 file + " changed or went away after it was listed.",
                 "Run the job again once nothing writes to its input. In Spark SQL, refresh the table first.",
                 cause);
+    }
+
+    /**
+     * Whether a stream that was just opened on HDFS reads this version, as its last block shows without a further request.
+     * If not, {@link #requireOf} must decide.
+     */
+    public boolean isReadBy(FSDataInputStream stream) throws IOException {
+        if (lengthBytes > MAX_BYTES_LOCATED_AT_ONCE
+                || !(stream instanceof HdfsDataInputStream hdfs)
+                || hdfs.getVisibleLength() != lengthBytes) {
+            return false;
+        }
+        List<LocatedBlock> blocks = hdfs.getAllBlocks();
+        return !blocks.isEmpty() && identity.endsWith(describe(blocks.get(blocks.size() - 1)));
     }
 
     public boolean isMissing() {
