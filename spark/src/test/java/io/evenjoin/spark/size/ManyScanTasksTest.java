@@ -61,6 +61,32 @@ class ManyScanTasksTest {
         }
     }
 
+    /** The driver has room for the keys of 16 tasks, and the scan has over 100. Each has a key of its own. */
+    @Test
+    void tasksThatSampleSeveralSplitsFindWhatSingleOnesDo(@TempDir Path folder) throws Exception {
+        try (SparkSession spark = withResultLimit("8m")) {
+            int rows = 64 * 4096;
+            spark.conf().set("spark.evenjoin.cores", 4);
+            spark.conf().set("spark.evenjoin.maxTaskRows", 4200);
+            spark.range(0, rows, 1, 64)
+                    .selectExpr("CASE id % 4 WHEN 0 THEN -1 WHEN 1 THEN -2 - id div 4096 ELSE id END k")
+                    .write()
+                    .mode("overwrite")
+                    .parquet(folder.toString());
+            PlannedJoin join = PlannedJoin.of(
+                    spark.sql("SELECT l.k FROM parquet.`%1$s` l JOIN parquet.`%1$s` r USING (k)".formatted(folder)));
+            int jobsBefore = spark.sparkContext().dagScheduler().numTotalJobs();
+
+            Profile profile = join.profile();
+
+            assertThat(spark.sparkContext().dagScheduler().numTotalJobs()).isEqualTo(jobsBefore + 1);
+            assertThat(profile.rows()).isEqualTo(new Both<>((long) rows, (long) rows));
+            assertThat(profile.keys()).hasSize(65).allMatch(key -> key.leftRows() == key.rightRows());
+            assertThat(profile.keys()).filteredOn(key -> key.leftRows() == 1024).hasSize(64);
+            assertThat(profile.keys()).anyMatch(key -> key.leftRows() == rows / 4);
+        }
+    }
+
     /** Each of the 13 merges of 200 tasks' samples has 4,096 keys to list, which take 140 kB. */
     @Test
     void theMergesOfAProfileListOnlySoManyKeysInAll() throws Exception {

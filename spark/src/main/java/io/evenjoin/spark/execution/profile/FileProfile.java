@@ -3,6 +3,7 @@ package io.evenjoin.spark.execution.profile;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.profile.KeySampler;
 import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.side.Measurement;
 import io.evenjoin.spark.rows.Iterators;
@@ -16,14 +17,17 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 
 /**
- * The sum of the scan tasks' own profiles. The driver adds them up if it has room for all their keys. Otherwise they are
- * divided by hash and added up on the executors, and the driver gets the heaviest keys.
+ * The sum of the scan tasks' own profiles. The driver adds them up if it has room for all their keys, or for
+ * those of {@link SampleGroups}. Otherwise they are divided by hash and added up on the executors, in a further stage, and the driver
+ * gets the heaviest keys.
  */
 record FileProfile(Profile profile, List<Long> rowsByTask) implements Serializable {
     private static final String STAGE = "profile";
@@ -34,6 +38,8 @@ record FileProfile(Profile profile, List<Long> rowsByTask) implements Serializab
     /** Bounds what one task merges: half a million keys, on average. */
     private static final int TASKS_PER_MERGE = 512;
 
+    private record Sample<T>(RDD<T> tasks, List<TaskCost> costs) {}
+
     private record Part(int task, Profile profile) implements Serializable {}
 
     /** The most keys that the tasks of a profile may return to the driver in all: two million by default. */
@@ -41,35 +47,55 @@ record FileProfile(Profile profile, List<Long> rowsByTask) implements Serializab
         return (int) (TaskResults.limitBytes(spark) / RESULT_BYTES_PER_KEY);
     }
 
-    /** @param beside other tasks, which share the profile's stage if that returns its results to the driver */
-    static FileProfile of(StageRunner runner, InputScan scan, RDD<Profile> tasks, List<Measurement<?>> beside) {
-        if ((long) tasks.getNumPartitions() * KeySampler.MAX_KEYS <= mostKeys(tasks.context())) {
-            return onTheDriver(
-                    scan,
-                    beside.isEmpty() ? collectMost(runner, scan, tasks) : collectAll(runner, scan, tasks, beside));
+    /**
+     * @param beside other tasks, which share the profile's stage if that returns its results to the driver
+     * @param cores for which the tasks may be put into {@link SampleGroups}, if they may
+     */
+    static FileProfile of(
+            StageRunner runner, InputScan scan, RDD<Profile> tasks, List<Measurement<?>> beside, OptionalInt cores) {
+        int mostKeys = mostKeys(tasks.context());
+        int mostTasks = mostKeys / KeySampler.MAX_KEYS;
+        if (tasks.getNumPartitions() <= mostTasks) {
+            return onTheDriver(scan, collect(runner, scan, new Sample<>(tasks, scan.costs()), beside));
+        }
+        SampleGroups groups = cores.isPresent() ? SampleGroups.of(scan.costs(), cores.getAsInt()) : null;
+        if (groups != null && groups.count() <= mostTasks) {
+            Sample<SampleGroups.Sum> sample =
+                    new Sample<>(groups.sums(tasks, knownRows(scan), mostKeys / groups.count()), groups.costs());
+            return groups.total(collect(runner, scan, sample, beside), scan);
         }
         Measurement.run(runner, Measurement.STAGE, beside);
         return onTheExecutors(runner, scan, tasks);
     }
 
-    private static Map<Integer, Profile> collectAll(
-            StageRunner runner, InputScan scan, RDD<Profile> tasks, List<Measurement<?>> beside) {
-        Map<Integer, Profile> sampled = new HashMap<>();
+    private static <T> Map<Integer, T> collect(
+            StageRunner runner, InputScan scan, Sample<T> sample, List<Measurement<?>> beside) {
+        return beside.isEmpty() ? collectMost(runner, scan, sample) : collectAll(runner, sample, beside);
+    }
+
+    /** For each task, the rows that its sample stands for, or -1 if the sample has them all. */
+    private static long[] knownRows(InputScan scan) {
+        return IntStream.range(0, scan.partitions().getNumPartitions())
+                .mapToLong(task -> scan.sampledRows(task).orElse(-1L))
+                .toArray();
+    }
+
+    private static <T> Map<Integer, T> collectAll(StageRunner runner, Sample<T> sample, List<Measurement<?>> beside) {
+        Map<Integer, T> sampled = new HashMap<>();
         // The others go first. They are less even, and the longest would otherwise end the stage alone.
         List<Measurement<?>> all = new ArrayList<>(beside);
         all.add(new Measurement<>(
-                tasks, scan.costs(), parts -> parts.forEach(part -> sampled.put(sampled.size(), part))));
+                sample.tasks, sample.costs, parts -> parts.forEach(part -> sampled.put(sampled.size(), part))));
         Measurement.run(runner, STAGE, all);
         return sampled;
     }
 
-    private static Map<Integer, Profile> collectMost(StageRunner runner, InputScan scan, RDD<Profile> tasks) {
-        int count = tasks.getNumPartitions();
+    private static <T> Map<Integer, T> collectMost(StageRunner runner, InputScan scan, Sample<T> sample) {
+        int count = sample.costs.size();
         // If the footers give every task's rows, do not wait long for the slowest tenth of the tasks.
-        boolean known = IntStream.range(0, count)
-                .allMatch(task -> scan.sampledRows(task).isPresent());
-        int dispensable = known && !tasks.context().isLocal() ? count / 10 : 0;
-        return runner.collectAtLeast(count - dispensable, STAGE, tasks, scan.costs());
+        boolean known = LongStream.of(knownRows(scan)).allMatch(rows -> rows >= 0);
+        int dispensable = known && !sample.tasks.context().isLocal() ? count / 10 : 0;
+        return runner.collectAtLeast(count - dispensable, STAGE, sample.tasks, sample.costs);
     }
 
     private static FileProfile onTheDriver(InputScan scan, Map<Integer, Profile> sampled) {
@@ -85,9 +111,7 @@ record FileProfile(Profile profile, List<Long> rowsByTask) implements Serializab
     private static FileProfile onTheExecutors(StageRunner runner, InputScan scan, RDD<Profile> tasks) {
         int merges = tasks.getNumPartitions() / TASKS_PER_MERGE + 2;
         int keysPerMerge = mostKeys(tasks.context()) / merges;
-        long[] knownRows = IntStream.range(0, tasks.getNumPartitions())
-                .mapToLong(task -> scan.sampledRows(task).orElse(-1L))
-                .toArray();
+        long[] knownRows = knownRows(scan);
         RDD<List<Part>> parts = new MappedRdd<>(tasks, (profiles, context) -> {
             int task = context.partitionId();
             return Iterators.map(
@@ -114,7 +138,7 @@ record FileProfile(Profile profile, List<Long> rowsByTask) implements Serializab
                 sum.profile.withHeaviest(mostKeys), TaskContext.getPartitionId() == 0 ? sum.rowsByTask : List.of());
     }
 
-    private static FileProfile sum(List<Profile> byTask) {
+    static FileProfile sum(List<Profile> byTask) {
         return new FileProfile(
                 Profile.merge(byTask),
                 byTask.stream()

@@ -33,6 +33,7 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
@@ -125,9 +126,18 @@ public final class ProfiledInputs implements AutoCloseable {
             rows.batches().forEachRemaining(sampler::add);
             return sampler.profile();
         });
-        FileProfile sum = FileProfile.of(runner, scan, tasks, beside);
+        FileProfile sum = FileProfile.of(
+                runner, scan, tasks, beside, mayGroup(scan) ? OptionalInt.of(cores) : OptionalInt.empty());
         rowsByScanTask = scan.bySide(sum.rowsByTask());
         return sum.profile();
+    }
+
+    /** Only our own reader's splits can follow one another in a task. Their groups depend on where the files are. */
+    private boolean mayGroup(InputScan scan) {
+        return !spec.tuning().fixedOrder()
+                && !inputs.left().readsShuffle()
+                && !inputs.right().readsShuffle()
+                && scan.knownSizes().stream().allMatch(Optional::isPresent);
     }
 
     /** Under a filter, or without known sizes, the profile counts the rows of the later scans' tasks, and so keeps those. */
