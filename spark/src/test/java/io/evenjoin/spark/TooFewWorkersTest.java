@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.scan.FileHomes;
 import io.evenjoin.spark.scan.Footers;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.scan.InputFile;
@@ -16,8 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.util.SerializableConfiguration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,7 +50,9 @@ class TooFewWorkersTest {
                         spark.sparkContext(),
                         spark.sessionState().conf(),
                         files,
-                        new Configuration(false),
+                        file -> FileHomes.NONE,
+                        JavaSparkContext.fromSparkContext(spark.sparkContext())
+                                .broadcast(new SerializableConfiguration(new Configuration(false))),
                         (file, hadoop) -> file.lengthBytes());
                 assertThat(read).containsExactly(7L);
             }

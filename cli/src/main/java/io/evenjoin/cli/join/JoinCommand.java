@@ -51,12 +51,7 @@ public final class JoinCommand implements Callable<Integer> {
     private JoinSummary join(Session session, Console console) throws Exception {
         try (ProgressDisplay progress = console.progress()) {
             progress.update("start", 0);
-            JoinJob prepared = session.prepare(() -> {
-                JoinJob found = job.prepare(session);
-                new OwnInput(job.definition(), found).requireNotAppliedYet();
-                return found.plannedAhead();
-            });
-            session.awaitWorkers(console::tell);
+            JoinJob prepared = EarlyPlan.prepare(job, session, console::tell);
             Timeline.countFrom(
                     session.spark().sparkContext(),
                     Instant.now()

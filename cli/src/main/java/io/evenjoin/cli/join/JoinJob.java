@@ -75,9 +75,14 @@ public final class JoinJob {
 
     /** Plans the join and reads its footers, which can be done while the executors start. */
     public JoinJob plannedAhead() {
+        return plannedAhead(join -> join.projected().operator().openInputs());
+    }
+
+    /** Plans the join, and then takes a further step that its run would take. */
+    JoinJob plannedAhead(Consumer<PlannedJoin> step) {
         try {
             PlannedJoin join = source.planner().get();
-            join.projected().operator().openInputs();
+            step.accept(join);
             return withPlan(join);
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
             // The run meets the same failure, and knows whether to wait, start over or give up.

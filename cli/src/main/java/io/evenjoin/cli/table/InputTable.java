@@ -4,6 +4,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.definition.ReadOptions;
 import java.io.IOException;
+import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -13,6 +14,14 @@ import org.apache.spark.sql.SparkSession;
 public interface InputTable {
     /** A table as the user names it. */
     record Source(String location, ReadOptions options) {}
+
+    /** The same table, whose {@link #read} needs no workers if it can take its columns from a few of the files. */
+    interface Guess extends InputTable {
+        boolean isUsed();
+
+        /** Whether all files have just those columns. It reads the footers that no scan of the table has read so far. */
+        boolean holds(SparkSession spark);
+    }
 
     /** Opens a table. It needs no Spark, and so can run while Spark starts. */
     static InputTable open(Configuration hadoop, Source source) throws IOException {
@@ -43,6 +52,10 @@ public interface InputTable {
     /** All that decided how its files became rows, for the manifest. Parquet and Iceberg need nothing. */
     default ReadOptions optionsAsRead() {
         return ReadOptions.NONE;
+    }
+
+    default Optional<Guess> guess() {
+        return Optional.empty();
     }
 
     Dataset<Row> read(SparkSession spark);

@@ -1,17 +1,21 @@
 package io.evenjoin.cli.table;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
+import io.evenjoin.spark.scan.Footers;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
@@ -83,6 +87,58 @@ class ManyFilesTest {
 
         assertThat(work.rows()).containsExactlyInAnyOrder("5000000000 2", "5000000000 2", "3 3", "3 3");
         assertThat(OPENERS).filteredOn(ManyFilesTest::readsFootersForATask).hasSize(2 * DAYS);
+    }
+
+    @Test
+    void workersReadAFooterOnceIfAllFilesHaveTheSameColumns() throws Exception {
+        for (String file : List.of("1.parquet", "2.parquet")) {
+            Files.copy(work.path("left/day=3/" + file), work.path("left/day=2/" + file), REPLACE_EXISTING);
+        }
+
+        join("always").succeeded();
+
+        assertThat(work.rows()).containsExactlyInAnyOrder("3 2", "3 2", "3 3", "3 3");
+        assertThat(OPENERS).filteredOn(ManyFilesTest::readsFootersForATask).hasSize(DAYS);
+    }
+
+    /** The odd file is the second, which the driver does not sample. The filter keeps the scan from reading its footer. */
+    @Test
+    void aFileAmongThousandsStillAddsItsColumnOrGivesItsError() throws Exception {
+        work.write("many/day=0/a.parquet", "SELECT 2 k, 1 v")
+                .write("odd.parquet", "SELECT 1 k, 5000000000 v, 'x' added");
+        Files.createDirectory(work.path("many/day=1"));
+        for (int file = 0; file < Footers.MAX_DRIVER_FILES; file++) {
+            Files.copy(work.path("many/day=0/a.parquet"), work.path("many/day=1/" + file + ".parquet"));
+        }
+        Files.copy(work.path("odd.parquet"), work.path("many/day=0/b.parquet"));
+
+        joinMany("--select=left.*").succeeded();
+        assertThat(work.rows()).containsExactly("1 5000000000 x 0");
+
+        joinMany("--select=added").succeeded();
+        assertThat(work.rows()).containsExactly("x");
+
+        joinMany("--select=left.*", "--left-filter=day = 1").succeeded();
+        assertThat(work.columns()).anyMatch(column -> column.startsWith("added"));
+
+        Files.writeString(work.path("many/day=0/b.parquet"), "PAR1 and no more");
+        joinMany("--select=left.*").failed(2, "CORRUPT_INPUT", "b.parquet");
+    }
+
+    private Run joinMany(String... options) {
+        return Run.of(Stream.concat(
+                        Stream.of(
+                                "join",
+                                work.path("many"),
+                                work.path("right"),
+                                "--out",
+                                work.out(),
+                                "--overwrite",
+                                "--master=local[2]",
+                                "--on=k",
+                                "--conf=spark.evenjoin.footersOnWorkers=always"),
+                        Stream.of(options))
+                .toArray());
     }
 
     private static boolean readsFootersForATask(String thread) {

@@ -4,6 +4,7 @@ import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.stage.ListRdd;
+import io.evenjoin.spark.stage.LiveWorkers;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.PlainStage;
 import io.evenjoin.storage.scan.InputFile;
@@ -12,15 +13,19 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
-import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.util.SerializableConfiguration;
@@ -31,8 +36,8 @@ import org.slf4j.LoggerFactory;
  * workers, which return only what was asked for. Like Spark's own listing, that is an ordinary Spark job.
  */
 public final class Footers {
-    /** The driver reads this many footers from HDFS in about the time that executors take to start. */
-    public static final int MAX_DRIVER_FILES = 10_000;
+    /** A driver of eight cores reads this many footers from HDFS in about a second, which a stage takes too. */
+    public static final int MAX_DRIVER_FILES = 2_000;
 
     /** A job's results stay far below Spark's limit on their size. */
     private static final int FILES_PER_JOB = 100_000;
@@ -46,6 +51,8 @@ public final class Footers {
         T read(InputFile file, Configuration hadoop);
     }
 
+    record Task(List<String> hosts, List<InputFile> files) {}
+
     private Footers() {}
 
     public static boolean areReadByWorkers(SparkContext spark, SQLConf conf, int files) {
@@ -57,41 +64,64 @@ public final class Footers {
      * Returns a value for each file. If a worker fails on a file, the driver reads it. So a bad file gives the same error
      * either way, and one worker's broken link to the file system fails no job. The driver also reads the rest if the
      * workers are gone or held, since this runs before a job's monitor could end the wait.
+     *
+     * @param homes see {@link FileHomes}
      */
     public static <T> List<T> read(
-            SparkContext spark, SQLConf conf, List<InputFile> files, Configuration hadoop, Reader<T> reader) {
+            SparkContext spark,
+            SQLConf conf,
+            List<InputFile> files,
+            Function<InputFile, String> homes,
+            Broadcast<SerializableConfiguration> hadoop,
+            Reader<T> reader) {
         if (!areReadByWorkers(spark, conf, files.size()) || hasNoWorkers(spark, conf)) {
-            return onDriver(files, hadoop, reader);
+            return onDriver(files, hadoop.value().value(), reader);
         }
-        Broadcast<SerializableConfiguration> shared =
-                JavaSparkContext.fromSparkContext(spark).broadcast(new SerializableConfiguration(hadoop));
-        List<T> values = new ArrayList<>();
+        Map<InputFile, T> values = new HashMap<>();
         for (List<InputFile> ofJob : inGroups(files, FILES_PER_JOB)) {
-            int even = ofJob.size() / Math.max(1, 2 * ExecutorState.cores(spark));
-            List<List<InputFile>> tasks = inGroups(ofJob, Math.max(MIN_TASK_FILES, Math.min(MAX_TASK_FILES, even)));
+            List<Task> tasks = tasks(ofJob, homes, Set.copyOf(LiveWorkers.hosts(spark)), ExecutorState.cores(spark));
             MappedRdd<InputFile, List<T>> stage = new MappedRdd<>(
-                    new ListRdd<>(spark, List.of(), tasks),
-                    (ofTask, context) -> List.of(inTask(ofTask, shared.value().value(), reader, context))
+                    new ListRdd<>(
+                            spark,
+                            List.of(),
+                            tasks.stream().map(Task::files).toList(),
+                            task -> tasks.get(task).hosts()),
+                    (ofTask, context) -> List.of(inTask(ofTask, hadoop.value().value(), reader, context))
                             .iterator());
             Map<Integer, List<T>> read = PlainStage.collectUnlessStalled("footers", stage, conf);
-            for (int task = 0; task < tasks.size(); task++) {
-                values.addAll(read.getOrDefault(
-                        task, Collections.nCopies(tasks.get(task).size(), null)));
-            }
+            read.forEach((task, found) -> putAll(tasks.get(task).files(), found, values));
             if (read.size() < tasks.size()) {
                 LoggerFactory.getLogger(Footers.class)
                         .warn("No worker is reading footers, so the driver reads the rest");
                 break;
             }
         }
-        values.addAll(Collections.nCopies(files.size() - values.size(), null));
-        List<InputFile> unread = IntStream.range(0, files.size())
-                .filter(index -> values.get(index) == null)
-                .mapToObj(files::get)
-                .toList();
-        Iterator<T> late = onDriver(unread, hadoop, reader).iterator();
-        values.replaceAll(value -> value == null ? late.next() : value);
-        return values;
+        List<InputFile> unread =
+                files.stream().filter(file -> values.get(file) == null).toList();
+        putAll(unread, onDriver(unread, hadoop.value().value(), reader), values);
+        return files.stream().map(values::get).toList();
+    }
+
+    /** A task reads the files of one host, and so opens no connection to another machine. */
+    static List<Task> tasks(List<InputFile> files, Function<InputFile, String> homes, Set<String> hosts, int cores) {
+        int taskFiles = Math.max(MIN_TASK_FILES, Math.min(MAX_TASK_FILES, files.size() / Math.max(1, cores)));
+        Map<List<String>, List<InputFile>> byHost = files.stream()
+                .collect(Collectors.groupingBy(
+                        file -> Stream.of(homes.apply(file))
+                                .filter(hosts::contains)
+                                .toList(),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        List<Task> tasks = new ArrayList<>();
+        byHost.forEach((host, own) -> {
+            long count = Math.max(1, Math.round((double) own.size() / taskFiles));
+            inGroups(own, (int) ((own.size() + count - 1) / count)).forEach(part -> tasks.add(new Task(host, part)));
+        });
+        return tasks;
+    }
+
+    private static <T> void putAll(List<InputFile> files, List<T> found, Map<InputFile, T> values) {
+        IntStream.range(0, files.size()).forEach(index -> values.put(files.get(index), found.get(index)));
     }
 
     public static <T> List<T> onDriver(List<InputFile> files, Configuration hadoop, Reader<T> reader) {

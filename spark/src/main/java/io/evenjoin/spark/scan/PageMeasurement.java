@@ -16,7 +16,6 @@ import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.PageSizes;
 import io.evenjoin.storage.scan.PageSizes.Measured;
 import io.evenjoin.storage.scan.RowRange;
-import io.evenjoin.storage.scan.Splits;
 import io.evenjoin.storage.scan.Splits.FileRows;
 import io.evenjoin.storage.store.Concurrently;
 import java.io.IOException;
@@ -120,7 +119,7 @@ final class PageMeasurement {
     }
 
     Measurement<List<Measured>> onWorkers(SparkContext spark, ScanListing listing, Consumer<List<Measured>> reader) {
-        List<RowRange> rowGroups = groupsOf(Splits.byHost(doubtfulFiles, whole -> listing.hosts(List.of(whole))));
+        List<RowRange> rowGroups = groupsOf(listing.byHost(doubtfulFiles));
         int count = Math.min(rowGroups.size(), tuning.cores());
         List<List<RowRange>> tasks = IntStream.range(0, count)
                 .mapToObj(task -> merged(share(rowGroups, task, count)))

@@ -25,6 +25,7 @@ import io.evenjoin.storage.scan.RowGroupSampler;
 import io.evenjoin.storage.scan.RowRange;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.Splits.FileRows;
+import io.evenjoin.storage.scan.StreamReuse;
 import io.evenjoin.storage.store.DaemonThreads;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -102,8 +103,11 @@ public final class ParquetScan {
                 Setting.WHOLE_CHUNKS.choice(
                         scan.relation().sparkSession().sessionState().conf(), "off", "auto", "always"));
         listing = new ScanListing(scan, settings);
+        if (listing.isReadByWorkers()) {
+            StreamReuse.allowIn(settings);
+        }
         hadoop = context.broadcast(new SerializableConfiguration(settings));
-        checked = eligibility.checkAll(scan, listing.files(), filter, settings);
+        checked = eligibility.checkAll(scan, listing, filter, hadoop);
         readableFiles = checked.stream().map(Checked::rows).toList();
         fields = eligibility.fields();
         Map<InputFile, PrunedFile> pruned = new HashMap<>();

@@ -8,6 +8,7 @@ import io.evenjoin.storage.scan.ChunkPrefetcher;
 import io.evenjoin.storage.scan.Footer;
 import io.evenjoin.storage.scan.FooterCache;
 import io.evenjoin.storage.scan.InputFile;
+import io.evenjoin.storage.scan.PageSizes;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.ScanColumn.Kind;
 import io.evenjoin.storage.scan.Splits.FileRows;
@@ -21,6 +22,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.hadoop.metadata.ColumnPath;
+import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.catalyst.expressions.PlanExpression;
 import org.apache.spark.sql.catalyst.util.RebaseDateTime;
 import org.apache.spark.sql.catalyst.util.RebaseDateTime.RebaseSpec;
@@ -37,6 +39,7 @@ import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.util.SerializableConfiguration;
 import scala.Function1;
 
 /**
@@ -64,15 +67,26 @@ record ScanEligibility(
             Map.entry(DataTypes.BinaryType, Kind.BINARY));
 
     /** A file, with the columns that Spark's reader must read in it, and the row groups that nobody need read. */
-    record Checked(FileRows rows, List<String> unsupported, BitSet pruned, List<Footer.Text> text, double sharedPart)
+    record Checked(
+            FileRows rows,
+            StoredSchemas.Schema schema,
+            List<String> unsupported,
+            BitSet pruned,
+            List<Footer.Text> text,
+            double sharedPart)
             implements Serializable {
         Checked about(InputFile file) {
             return new Checked(
                     new FileRows(file, rows.rowGroupRows(), rows.rowGroupBytes()),
+                    schema,
                     unsupported,
                     pruned,
                     text,
                     sharedPart);
+        }
+
+        Checked with(List<Footer.Text> seen) {
+            return new Checked(rows, schema, unsupported, pruned, seen, sharedPart);
         }
     }
 
@@ -138,28 +152,45 @@ record ScanEligibility(
      * @param filter must be serialisable
      */
     List<Checked> checkAll(
-            FileSourceScanExec scan, List<InputFile> files, Function<Footer, BitSet> filter, Configuration settings) {
+            FileSourceScanExec scan,
+            ScanListing listing,
+            Function<Footer, BitSet> filter,
+            Broadcast<SerializableConfiguration> settings) {
+        List<InputFile> files = listing.files();
+        boolean onWorkers = listing.isReadByWorkers();
+        StoredSchemas.Distinct schemas = new StoredSchemas.Distinct();
         // Workers do not send the file's path and version back, which would be most of their answer.
         List<List<Checked>> found = Footers.read(
                 scan.session().sparkContext(),
                 scan.relation().sparkSession().sessionState().conf(),
                 files,
+                listing::home,
                 settings,
-                (file, hadoop) -> check(file, filter, hadoop).stream()
+                (file, hadoop) -> check(file, filter, schemas, hadoop).stream()
+                        .map(checked -> onWorkers ? withDictionariesSeen(checked, hadoop) : checked)
                         .map(checked -> checked.about(null))
                         .toList());
-        return IntStream.range(0, files.size())
+        List<Checked> all = IntStream.range(0, files.size())
                 .boxed()
                 .flatMap(index -> found.get(index).stream().map(checked -> checked.about(files.get(index))))
                 .toList();
+        if (scan.relation().fileFormat() instanceof VersionedParquet table) {
+            table.stored()
+                    .note(
+                            all.stream().map(checked -> checked.rows().file()).toList(),
+                            all.stream().map(Checked::schema).toList());
+        }
+        return all;
     }
 
-    private Optional<Checked> check(InputFile file, Function<Footer, BitSet> filter, Configuration hadoop) {
+    private Optional<Checked> check(
+            InputFile file, Function<Footer, BitSet> filter, StoredSchemas.Distinct schemas, Configuration hadoop) {
         return footers.inspect(
                 file,
                 hadoop,
                 footer -> Optional.of(new Checked(
                         new FileRows(file, footer.rowGroupRows(), footer.rowGroupBytes(fields)),
+                        schemas.of(footer),
                         columns.stream()
                                 .filter(column -> !footer.canRead(column) || needsRebase(column, footer))
                                 .map(ScanColumn::name)
@@ -168,6 +199,17 @@ record ScanEligibility(
                         footer.rowGroupText(fields),
                         // Each task that shares a row group would fetch all of it.
                         ChunkPrefetcher.isUsedFor(file, hadoop) ? 1 : footer.sharedPart(fields))));
+    }
+
+    /** Spares {@link PageMeasurement} a visit of every file. On an object store, only that fetches several dictionaries at once. */
+    private Checked withDictionariesSeen(Checked checked, Configuration hadoop) {
+        InputFile file = checked.rows().file();
+        boolean hasDoubts = IntStream.range(0, checked.text().size())
+                .anyMatch(group -> checked.text().get(group).mayBeFarLarger()
+                        && !checked.pruned().get(group));
+        return hasDoubts && !ChunkPrefetcher.isUsedFor(file, hadoop)
+                ? checked.with(PageSizes.textByDictionaries(file, fields, checked.pruned(), hadoop))
+                : checked;
     }
 
     /** Old writers use the hybrid Julian calendar, whose dates Spark rebases or refuses. */

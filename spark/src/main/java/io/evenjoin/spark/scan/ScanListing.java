@@ -4,20 +4,19 @@ import io.evenjoin.spark.shim.SinceSpark40;
 import io.evenjoin.storage.scan.FieldRenames;
 import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.RowRange;
+import io.evenjoin.storage.scan.Splits;
+import io.evenjoin.storage.scan.Splits.FileRows;
 import io.evenjoin.storage.version.FileVersions;
-import java.io.IOException;
 import java.io.Serializable;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.BlockLocation;
-import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.execution.FileSourceScanExec;
@@ -27,11 +26,10 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /** The files that Spark listed for a scan, in the order of their paths. */
 final class ScanListing {
-    /** A host is preferred for a split if it holds at least this fraction of the bytes that the best host holds. */
-    private static final double NEARLY_ALL = 0.9;
-
     private final List<InputFile> files;
+    private final boolean isReadByWorkers;
     private final Map<InputFile, Listed> listed = new HashMap<>();
+    private final Map<InputFile, String> homes = new HashMap<>();
 
     private record Listed(FileStatusWithMetadata status, InternalRow partitionValues) {}
 
@@ -64,6 +62,15 @@ final class ScanListing {
                 .filter(file -> file.lengthBytes() > 0)
                 .sorted(Comparator.comparing(InputFile::path))
                 .toList();
+        isReadByWorkers = Footers.areReadByWorkers(
+                scan.session().sparkContext(),
+                scan.relation().sparkSession().sessionState().conf(),
+                files.size());
+    }
+
+    /** Whether the workers read its footers. */
+    boolean isReadByWorkers() {
+        return isReadByWorkers;
     }
 
     List<InputFile> files() {
@@ -81,32 +88,28 @@ final class ScanListing {
             double rowBytes = (double) rowRange.file().lengthBytes() / rowRange.fileRows();
             long from = (long) (rowRange.fromRow() * rowBytes);
             long to = (long) (rowRange.toRow() * rowBytes);
-            for (BlockLocation block : blocks(rowRange.file())) {
-                long bytes = Math.min(to, block.getOffset() + block.getLength()) - Math.max(from, block.getOffset());
-                hostsOf(block)
-                        .filter(host -> bytes >= 0 && !host.equals("localhost"))
-                        .forEach(host -> bytesByHost.merge(host, bytes, Long::sum));
-            }
+            FileHomes.addBytesByHost(statusOf(rowRange.file()), from, to, bytesByHost);
         }
-        long most = bytesByHost.values().stream().reduce(0L, Math::max);
-        return bytesByHost.keySet().stream()
-                .filter(host -> bytesByHost.get(host) >= NEARLY_ALL * (double) most)
-                .toList();
+        return FileHomes.best(bytesByHost);
     }
 
-    private List<BlockLocation> blocks(InputFile file) {
-        return listed.get(file).status().fileStatus() instanceof LocatedFileStatus located
-                        && located.getBlockLocations() != null
-                ? List.of(located.getBlockLocations())
-                : List.of();
+    /** Orders the files by host. One whose footer a worker has read stays with that worker's, where it is still open. */
+    List<FileRows> byHost(List<FileRows> some) {
+        return Splits.byHost(some, whole -> isReadByWorkers ? List.of(home(whole.file())) : hosts(List.of(whole)));
     }
 
-    private static Stream<String> hostsOf(BlockLocation block) {
-        try {
-            return Stream.of(block.getHosts());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    /** See {@link FileHomes}. */
+    synchronized String home(InputFile file) {
+        if (homes.isEmpty()) {
+            Iterator<String> found =
+                    FileHomes.of(files.stream().map(this::statusOf).toList()).iterator();
+            files.forEach(each -> homes.put(each, found.next()));
         }
+        return homes.get(file);
+    }
+
+    private FileStatus statusOf(InputFile file) {
+        return listed.get(file).status().fileStatus();
     }
 
     /**

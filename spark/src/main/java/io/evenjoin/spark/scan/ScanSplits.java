@@ -155,7 +155,7 @@ final class ScanSplits {
         }
         List<FileRows> parts = tuning.wholeRowGroups() ? inRowGroups() : remaining;
         return Splits.even(
-                tuning.fixedOrder() ? parts : Splits.byHost(parts, whole -> listing.hosts(List.of(whole))),
+                tuning.fixedOrder() ? parts : listing.byHost(parts),
                 tasks(tuning),
                 new CutCost(
                         tuning.wholeRowGroups() ? CutCost.INSTEAD_OF_COPYING : sharedPart,

@@ -186,7 +186,7 @@ public enum Setting {
     FOOTERS_ON_WORKERS(
             "footersOnWorkers",
             "auto",
-            "Whether the workers read Parquet footers in place of the driver: auto for a table of over 10,000 files, always or off."),
+            "Whether the workers read Parquet footers in place of the driver: auto for a table of over 2,000 files, always or off."),
     WHOLE_CHUNKS(
             "wholeChunks",
             "auto",

@@ -18,6 +18,12 @@ public final class FileScans {
                 .sum();
     }
 
+    public static int listedFiles(FileSourceScanExec scan) {
+        return asJava(SinceSpark40.selectedFiles(scan)).stream()
+                .mapToInt(partition -> partition.files().size())
+                .sum();
+    }
+
     /** The filters that it gives to its reader, with the values of its subqueries. */
     public static Seq<Filter> pushedFilters(FileSourceScanExec scan) {
         return scan.pushedDownFilters().toList();

@@ -7,7 +7,8 @@ import io.evenjoin.spark.execution.side.{JoinInput, Measurement}
 import io.evenjoin.spark.metrics.JoinMetrics
 import io.evenjoin.spark.nested.LeafColumns
 import io.evenjoin.spark.plan.WholeStatements
-import io.evenjoin.spark.scan.ScannedFiles
+import io.evenjoin.spark.scan.{Footers, ScannedFiles}
+import io.evenjoin.spark.shim.FileScans
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution._
@@ -32,6 +33,10 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
     val _ = chosen
     this
   }
+
+  /** Whether [[open]] would run a stage of footers, and wait for nothing else. */
+  def hasManyFiles: Boolean =
+    side.exists(files => child.subqueriesAll.isEmpty && Footers.areReadByWorkers(child.session.sparkContext, child.conf, FileScans.listedFiles(files.scan)))
 
   /** Those of its nested columns whose leaves can be scanned in their place. It reads the footers. */
   private[spark] def leaves: LeafColumns = parquet.fold(LeafColumns.Empty)(files => LeafColumns.of(child.output)(files.leavesOf))

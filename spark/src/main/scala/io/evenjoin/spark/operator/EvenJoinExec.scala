@@ -78,9 +78,13 @@ case class EvenJoinExec(
   /** Reads the inputs' footers ahead of the next run. That needs no executor. */
   def openInputs(): Both[PlanInput] = {
     val both = Option(opened.get).getOrElse(newInputs())
-    Concurrently.map(Seq(both.left, both.right).asJava, (input: PlanInput) => input.open())
+    openTogether(both)
     opened.set(both)
     both
+  }
+
+  private def openTogether(both: Both[PlanInput]): Unit = {
+    val _ = Concurrently.map(Seq(both.left, both.right).asJava, (input: PlanInput) => input.open())
   }
 
   /** Makes the output that goes to Spark's operators. They have read none of it yet, so the run may start over. */
@@ -95,6 +99,7 @@ case class EvenJoinExec(
     val ahead = Option(opened.getAndSet(null))
     reruns.check()
     inputs = inLeaves.map(_.inputs).orElse(ahead).getOrElse(newInputs())
+    if (inputs.left.hasManyFiles && inputs.right.hasManyFiles) openTogether(inputs)
     val operands = inLeaves.fold(this.operands)(_.operands)
     val now = ClusterSize.now(sparkContext, inputs.left.sourceBytes + inputs.right.sourceBytes)
     val cluster = getTagValue(EvenJoinExec.Fingerprint).filter(_ => repeatable && !packing.aggregated)

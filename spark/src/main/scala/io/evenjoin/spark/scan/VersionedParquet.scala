@@ -14,10 +14,15 @@ import org.apache.spark.sql.types.StructType
  * Spark's Parquet format, which also checks that each file that it opens has the expected version.
  *
  * @param footers the footers of these file versions that the driver has read already
+ * @param stored is told of the footers that our reader's scans read
  */
-final class VersionedParquet(@transient val versions: FileVersions, @transient val footers: FooterCache, @transient private val schemas: FileSchemas)
+final class VersionedParquet(
+    @transient val versions: FileVersions,
+    @transient val footers: FooterCache,
+    @transient private val schemas: FileSchemas,
+    @transient val stored: StoredSchemas)
     extends ParquetFileFormat {
-  def this(versions: FileVersions, footers: FooterCache) = this(versions, footers, FileSchemas.Uniform)
+  def this(versions: FileVersions, footers: FooterCache) = this(versions, footers, FileSchemas.Uniform, new StoredSchemas)
 
   override def supportBatch(spark: SparkSession, schema: StructType): Boolean = !schemas.needCasts(schema) && super.supportBatch(spark, schema)
 

@@ -7,11 +7,16 @@ import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.scan.InputFile;
 import java.net.URI;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.util.SerializableConfiguration;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -24,6 +29,8 @@ class FootersTest {
             .toList();
 
     private static final CompletableFuture<Void> THAWED = new CompletableFuture<>();
+
+    private static final Function<InputFile, String> NO_HOME = file -> FileHomes.NONE;
 
     private static SparkSession spark;
 
@@ -59,6 +66,21 @@ class FootersTest {
     }
 
     @Test
+    void aTaskReadsTheFilesOfOneHostThatHasAWorker() {
+        Function<InputFile, String> homes = file -> "host" + file.lengthBytes() % 4;
+
+        List<Footers.Task> tasks = Footers.tasks(FILES, homes, Set.of("host0", "host1", "host2"), 8);
+
+        assertThat(tasks).flatMap(Footers.Task::files).containsExactlyInAnyOrderElementsOf(FILES);
+        assertThat(tasks)
+                .allSatisfy(task -> assertThat(task.files())
+                        .map(homes)
+                        .containsOnly(
+                                task.hosts().isEmpty() ? "host3" : task.hosts().get(0)));
+        assertThat(tasks).flatMap(Footers.Task::hosts).containsOnly("host0", "host1", "host2");
+    }
+
+    @Test
     void theFirstBadFileGivesTheError() {
         assertThatThrownBy(() -> read((file, hadoop) -> {
                     if (file.lengthBytes() >= 150) {
@@ -78,7 +100,7 @@ class FootersTest {
         impatient.setConfString(Setting.TIMEOUT_SECONDS.key(), "1");
         try {
             List<Long> read =
-                    Footers.read(spark.sparkContext(), impatient, FILES, new Configuration(false), (file, hadoop) -> {
+                    Footers.read(spark.sparkContext(), impatient, FILES, NO_HOME, settings(), (file, hadoop) -> {
                         if (!onDriver()) {
                             THAWED.join();
                         }
@@ -93,7 +115,12 @@ class FootersTest {
     }
 
     private static List<String> read(Footers.Reader<String> reader) {
-        return Footers.read(spark.sparkContext(), spark.sessionState().conf(), FILES, new Configuration(false), reader);
+        return Footers.read(spark.sparkContext(), spark.sessionState().conf(), FILES, NO_HOME, settings(), reader);
+    }
+
+    private static Broadcast<SerializableConfiguration> settings() {
+        return JavaSparkContext.fromSparkContext(spark.sparkContext())
+                .broadcast(new SerializableConfiguration(new Configuration(false)));
     }
 
     private static boolean onDriver() {

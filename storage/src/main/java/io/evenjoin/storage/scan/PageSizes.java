@@ -5,6 +5,7 @@ import io.evenjoin.storage.scan.Splits.FileRows;
 import io.evenjoin.storage.shim.SizeStatistics;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,9 @@ import org.apache.parquet.format.Type;
 public final class PageSizes {
     /** A decoded column chunk is described in parts that are this many times smaller than a large one. */
     private static final int PARTS_OF_LARGE = 16;
+
+    /** Several threads of a task may each hold the dictionary of such a column chunk. */
+    private static final long MAX_SMALL_CHUNK_BYTES = 4 << 20;
 
     private final InputParquetFile file;
     private final Footer footer;
@@ -78,6 +82,22 @@ public final class PageSizes {
                 .orElse(List.of());
     }
 
+    /**
+     * Like {@link Footer#rowGroupText}, but it looks into the small dictionaries that the footer leaves in doubt. A row
+     * group that is then no longer in doubt is one of which {@link #measure} would learn nothing, unless it is large.
+     *
+     * @param skipped row groups that nobody will read
+     */
+    public static List<Footer.Text> textByDictionaries(
+            InputFile file, Collection<String> fields, BitSet skipped, Configuration hadoop) {
+        return InputParquetFile.inspect(
+                        file,
+                        hadoop,
+                        (open, footer) -> Optional.of(
+                                new PageSizes(open, footer, fields, Long.MAX_VALUE, hadoop).checkedText(skipped)))
+                .orElseThrow();
+    }
+
     /** Returns a file's rows with their parts in place of the row groups that were measured. */
     public static FileRows refine(FileRows rows, List<Measured> measured) {
         Map<Integer, List<Volume>> byGroup =
@@ -93,6 +113,30 @@ public final class PageSizes {
                 rows.file(),
                 parts.stream().mapToLong(part -> (long) part.rows()).toArray(),
                 parts.stream().mapToLong(part -> (long) part.bytes()).toArray());
+    }
+
+    private List<Footer.Text> checkedText(BitSet skipped) {
+        List<Footer.Text> text = new ArrayList<>(footer.rowGroupText(fields));
+        for (int index = 0; index < text.size(); index++) {
+            RowGroup group = footer.rowGroups().get(index);
+            if (text.get(index).mayBeFarLarger()
+                    && !skipped.get(index)
+                    && Footer.chunks(group, fields).noneMatch(chunk -> staysInDoubt(group, chunk))) {
+                text.set(index, new Footer.Text(text.get(index).pageBytes(), false));
+            }
+        }
+        return text;
+    }
+
+    private boolean staysInDoubt(RowGroup group, ColumnChunk chunk) {
+        ColumnMetaData metadata = chunk.getMeta_data();
+        if (!isText(chunk) || !ColumnChunkSizes.mayBeFarLarger(metadata)) {
+            return false;
+        }
+        return metadata.getTotal_uncompressed_size() > MAX_SMALL_CHUNK_BYTES
+                || RowWidths.of(file, footer, group, metadata, hadoop)
+                        .filter(widths -> widths.mayRepeatLongValues(ColumnChunkSizes.assumedLength(metadata)))
+                        .isPresent();
     }
 
     private List<Measured> measure(RowRange range) {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
+import java.util.BitSet;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,7 @@ class PageSizesTest {
     void saysNothingOfRowGroupsWhoseValuesAreShortOrAboutEquallyLong() throws Exception {
         assertThat(measure("'site ' || k % 100")).isEmpty();
         assertThat(measure(varied("160 + k % 100"))).isEmpty();
+        assertThat(inDoubt()).containsExactly(false, false, false, false);
     }
 
     @ParameterizedTest
@@ -41,6 +43,20 @@ class PageSizesTest {
             assertThat(group.size().bytes())
                     .isCloseTo(GROUP_ROWS * (Integer.BYTES + (usual + other) / 2.0), within(1.0));
         });
+        assertThat(inDoubt()).containsExactly(false, false, true, false);
+    }
+
+    /** For each row group of the file that was measured last. */
+    private List<Boolean> inDoubt() throws Exception {
+        Path file = scratch.resolve("file.parquet");
+        return PageSizes.textByDictionaries(
+                        new InputFile(file.toUri(), Files.size(file)),
+                        List.of("text"),
+                        new BitSet(),
+                        new Configuration())
+                .stream()
+                .map(Footer.Text::mayBeFarLarger)
+                .toList();
     }
 
     private static String varied(String length) {
