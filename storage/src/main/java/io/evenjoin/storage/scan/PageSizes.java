@@ -121,7 +121,7 @@ public final class PageSizes {
             RowGroup group = footer.rowGroups().get(index);
             if (text.get(index).mayBeFarLarger()
                     && !skipped.get(index)
-                    && Footer.chunks(group, fields).noneMatch(chunk -> staysInDoubt(group, chunk))) {
+                    && footer.chunks(group, fields).noneMatch(chunk -> staysInDoubt(group, chunk))) {
                 text.set(index, new Footer.Text(text.get(index).pageBytes(), false));
             }
         }
