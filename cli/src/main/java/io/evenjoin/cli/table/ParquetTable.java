@@ -245,7 +245,7 @@ final class ParquetTable implements FileTable {
                 .withMetadataFilter(SKIP_ROW_GROUPS)
                 .build();
         List<Schema> inOrder = new ArrayList<>();
-        Map<Schema, List<FileStatus>> bySchema = new IdentityHashMap<>();
+        IdentityHashMap<Schema, List<FileStatus>> bySchema = new IdentityHashMap<>();
         for (int index = 0; index < found.size(); index++) {
             if (bySchema.putIfAbsent(found.get(index), new ArrayList<>()) == null) {
                 inOrder.add(found.get(index));

@@ -51,7 +51,7 @@ public final class StoredSchemas {
 
     /** @param schemas one for each file */
     public void note(List<InputFile> files, List<Schema> schemas) {
-        Map<Schema, Schema> byObject = new IdentityHashMap<>();
+        IdentityHashMap<Schema, Schema> byObject = new IdentityHashMap<>();
         for (int index = 0; index < files.size(); index++) {
             byFile.put(files.get(index).path(), byObject.computeIfAbsent(schemas.get(index), distinct::of));
         }
