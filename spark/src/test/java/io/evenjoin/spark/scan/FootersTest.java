@@ -30,8 +30,6 @@ class FootersTest {
 
     private static final CompletableFuture<Void> THAWED = new CompletableFuture<>();
 
-    private static final Function<InputFile, String> NO_HOME = file -> FileHomes.NONE;
-
     private static SparkSession spark;
 
     @BeforeAll
@@ -99,8 +97,8 @@ class FootersTest {
         SQLConf impatient = spark.sessionState().conf().clone();
         impatient.setConfString(Setting.TIMEOUT_SECONDS.key(), "1");
         try {
-            List<Long> read =
-                    Footers.read(spark.sparkContext(), impatient, FILES, NO_HOME, settings(), (file, hadoop) -> {
+            List<Long> read = Footers.read(
+                    spark.sparkContext(), impatient, FILES, file -> FileHomes.NONE, settings(), (file, hadoop) -> {
                         if (!onDriver()) {
                             THAWED.join();
                         }
@@ -115,7 +113,8 @@ class FootersTest {
     }
 
     private static List<String> read(Footers.Reader<String> reader) {
-        return Footers.read(spark.sparkContext(), spark.sessionState().conf(), FILES, NO_HOME, settings(), reader);
+        return Footers.read(
+                spark.sparkContext(), spark.sessionState().conf(), FILES, file -> FileHomes.NONE, settings(), reader);
     }
 
     private static Broadcast<SerializableConfiguration> settings() {
