@@ -22,3 +22,8 @@ An executor of the trial cluster reads its own node's blocks from their files.
 So a failure is thrown as a refused token, after which HDFS asks the same node again. That read takes the socket, finds the damage if it is there, and reports it.
 
 **What is lost.** A read of a hung disk no longer ends after 10 s. The task is then repeated elsewhere like any other that hangs, and its shuffle files were on that disk anyway.
+
+## Questions for a cluster
+
+One machine has no tunnels, and its page cache is warm. So eight workers of two cores ran `nightly`, to answer two questions. What do local blocks gain by themselves? And where does a worker's CPU go after that: to ciphers, checksums, the page cache or the compiler?
+Sixteen then ran `nightly` 80 beside 0.4, for a new table beside the limit.
