@@ -16,6 +16,7 @@ import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.round.Stages.Source;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
+import io.evenjoin.core.shuffle.MapReport;
 import io.evenjoin.core.shuffle.Mapper;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleBlock;
@@ -27,16 +28,14 @@ import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.shim.ExecutorDisk;
 import io.evenjoin.spark.shim.ExecutorState;
-import io.evenjoin.spark.shim.MapStage;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.spark.shuffle.BucketCache;
-import io.evenjoin.spark.shuffle.MapReports;
 import io.evenjoin.spark.shuffle.MatchStore;
-import io.evenjoin.spark.shuffle.ShuffleBlockReader;
-import io.evenjoin.spark.shuffle.Shuffles;
+import io.evenjoin.spark.shuffle.RoundShuffles;
 import io.evenjoin.spark.stage.ClaimedUnits;
 import io.evenjoin.spark.stage.TaskClock;
+import io.evenjoin.spark.stage.TaskReports;
 import io.evenjoin.spark.stage.TaskSettings;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -50,7 +49,6 @@ import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.util.LongAccumulator;
 import org.roaringbitmap.RoaringBitmap;
-import scala.Product2;
 
 /**
  * What runs on the executors: core's mapper and kernel, given Spark's memory, disks and shuffle.
@@ -61,7 +59,7 @@ import scala.Product2;
 public record TaskWork(
         JoinSpec spec,
         Operands operands,
-        Shuffles shuffles,
+        RoundShuffles shuffles,
         BucketCache bucketCache,
         MatchStore matchStore,
         LongAccumulator pairsTried,
@@ -72,8 +70,11 @@ public record TaskWork(
     /** The memory that a task reserves before anything else. With less it would be very slow. */
     private static final long MIN_JOIN_BYTES = 4 << 20;
 
-    public Iterator<Product2<Integer, Frame>> route(
-            Routes routes, List<Rows> inputs, MapReports reports, TaskContext context) {
+    /** {@code ShuffleCounts} counts each mapper once, however many of its attempts report. */
+    public record MapperReport(String worker, MapReport report) implements Serializable {}
+
+    public Iterator<Frame> route(
+            Routes routes, List<Rows> inputs, TaskReports<MapperReport> reports, TaskContext context) {
         TaskMemory memory = TaskMemory.reserve(context, Mapper.memoryBytes(spec, routes));
         List<Mapper> mappers = new ArrayList<>();
         Iterator<Frame> frames = Iterators.flatMap(inputs.iterator(), rows -> {
@@ -85,11 +86,8 @@ public record TaskWork(
             mappers.add(new Mapper(spec, routes, context.partitionId(), input));
             return mappers.get(mappers.size() - 1);
         });
-        Iterator<Frame> marked = ShuffleBlockReader.withEndMarkers(
-                MapStage.serializesAtOnce() ? frames : Iterators.map(frames, Frame::alone), context.partitionId());
-        return Iterators.thenRun(Iterators.map(marked, frame -> Shuffles.record(frame, context)), () -> {
-            reports.add(
-                    new MapReports.Entry(ExecutorState.self().name(), Mapper.report(context.partitionId(), mappers)));
+        return Iterators.thenRun(frames, () -> {
+            reports.add(new MapperReport(ExecutorState.self().name(), Mapper.report(context.partitionId(), mappers)));
             memory.close();
         });
     }
@@ -102,9 +100,7 @@ public record TaskWork(
         long kept = keepMinimum(context);
         TaskResources resources =
                 resources(kept + TaskMemory.reserve(context, bytes - kept).getUsed(), new ReusedArrays(), context);
-        Iterator<Frame> frames = bucketCache
-                .find(fetch, context)
-                .orElseGet(() -> shuffles.read(List.of(fetch), context).next());
+        Iterator<Frame> frames = bucketCache.find(fetch, context).orElseGet(() -> shuffles.readRows(fetch, context));
         Both<SpillableBuffer> buffers = SpillableBuffer.receive(spec, fetch, frames, resources);
         bucketCache.count(fetch, context);
         if (source.reduces()) {
@@ -181,10 +177,7 @@ public record TaskWork(
         Map<ShuffleBlock.Id, RoaringBitmap> union = new HashMap<>();
         BlockMatches.addAll(union, unit.matched());
         long missing = unit.moreMatches().rows();
-        for (Iterator<Frame> frames =
-                        shuffles.read(List.of(unit.moreMatches()), context).next();
-                frames.hasNext();
-                missing--) {
+        for (Iterator<Frame> frames = shuffles.readMatches(unit.moreMatches(), context); frames.hasNext(); missing--) {
             BlockMatches.addAll(
                     union, BlockMatches.deserialize(frames.next().payload().bytes()));
         }
