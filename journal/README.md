@@ -50,7 +50,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 
 - [Where the time goes in 0.4](where-the-time-goes-0.4.md): the full-size job took 437 s, or 6.5 times the hardware's limit; each phase's shares and tail.
 - [The product measures its phases](phases.md): exact clocks, and samples of only the tasks that sleep.
-- [Less work for each machine](less-work-for-each-machine.md): local blocks are read from their files.
+- [Less work for each machine](less-work-for-each-machine.md): local blocks are read from their files; ciphers, checksums, the page cache and the compiler's options did not pay.
 - [Workloads shaped like ad logs](log-workloads.md): how they were written, and the first times on them.
 - [Where the time goes on wide logs](profiles-of-logs.md): profiles of nine workloads, and the order of the work.
 - [A log that defeats the shortcuts for logs](decoy-workload.md): each trap of the workload `decoy`, with its figures.

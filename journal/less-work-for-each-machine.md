@@ -1,6 +1,6 @@
 # Less work for each machine
 
-An executor of the trial cluster reads its own node's blocks from their files.
+An executor of the trial cluster reads its own node's blocks from their files, which takes an eighth off the scan. The ciphers, the checksums, the page cache and the compiler were measured too. No change to them would gain more than about 2% of a worker's time, and none was made.
 
 ## The problem
 
@@ -27,3 +27,50 @@ So a failure is thrown as a refused token, after which HDFS asks the same node a
 
 One machine has no tunnels, and its page cache is warm. So eight workers of two cores ran `nightly`, to answer two questions. What do local blocks gain by themselves? And where does a worker's CPU go after that: to ciphers, checksums, the page cache or the compiler?
 Sixteen then ran `nightly` 80 beside 0.4, for a new table beside the limit.
+
+## Eight workers
+
+`nightly` 30 with seed 80131 ran on 3d42b9cc's changes, with two copies. The machines are virtual, and their network runs through tunnels that use their cores. These are all the runs, in their order, each a whole cold process. All had 24,235,053,838 rows, and none was verified.
+CPU is the mean of seven workers, from the kernel's counters. The limit was 26.1 s.
+
+| | the job, seconds | `route 1` | CPU seconds: tasks | compiler | collector | shuffle's threads | data node | tunnels and sampler | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| local blocks, under a profiler | 108.1 | 20.9 | 76.5 | 22.9 | 5.3 | 9.8 | 17.6 | 35.4 | 15.2 |
+| through the data node | 110.5 | 23.3 | 77.8 | 20.7 | 7.4 | 9.6 | 22.6 | 35.0 | 15.6 |
+| **local blocks** | 109.3 | 20.3 | 76.1 | 21.5 | 7.2 | 9.7 | 17.3 | 35.6 | 15.6 |
+| those, and `FreqInlineSize=100` | 108.2 | 21.8 | 77.3 | 16.0 | 7.0 | 9.7 | 16.5 | 35.5 | 15.2 |
+| those, with 60, `C1MaxInlineSize=10` and `Tier3InvocationThreshold=600` | 114.7 | 22.6 | 86.3 | 14.9 | 7.8 | 11.5 | 17.7 | 37.9 | 17.0 |
+| through the data node | 120.9 | 26.5 | 83.5 | 23.1 | 7.9 | 9.9 | 24.5 | 37.2 | 16.1 |
+
+**Local blocks save 3 s of `route 1`, and 7 of a worker's 220 core-seconds,** by the adjacent pair of runs. The machines were slower in the last two runs, in every column, so the last row overstates it.
+We had expected four times that. But the 29% were samples of a task's elapsed time, and probably many of them were the wait for the data node, whose CPU we then counted again.
+
+### What did not pay
+
+One worker's profile in the first run has these CPU seconds. It read 2.1 GB, shuffled 2.1 and wrote 1.8, and its data node stored twice that.
+
+| | CPU seconds | so |
+| --- | --- | --- |
+| the cipher of the result's pipeline | 1.5 in the executor, 3.7 in the data node | We had guessed that HDFS's cipher streams and their 8 kB buffers were dear. But [our own frames](bug-new-blocks-are-not-signed.md) replace them, and are whole packets of 256 kB. Sending the hop to the node's own data node in clear would save about half, or 1% of the worker, and would need a second kind of login. |
+| the shuffle's cipher | 2.0, of 12.5 in Spark's transport | The rest is sockets, reads of 8 kB from the files, and 1.5 s of deriving a key for each message. None of that has a setting, and fewer, larger messages would reduce it. |
+| checksums | 0.3 in the executor | They use the processor's instruction. |
+| writing through the page cache | 3.8 for the shuffle, 2.3 in the data node | That is 1.1 s a GB, and not the 3 that a lone writer of fresh pages had shown. HDFS drops written pages only with libhadoop, and neither it nor Spark can write directly. |
+| the compiler | 22.9 | See below. |
+
+**The compiler's time has no peak.** On one machine, an executor compiled 12,200 methods with the quick compiler in 4.9 CPU seconds, and 1,319 with the optimising one in 11.3. The dearest took 0.9 s, and only two others over 0.25.
+These are an executor's CPU seconds in `nightly` 2 on two local workers, on a busy machine. Compare only within a group.
+
+| | quick compiler | optimising | tasks | all |
+| --- | --- | --- | --- | --- |
+| as it is, twice | 5.1, 5.1 | 11.8, 11.8 | 27.6, 27.4 | 52.5, 51.8 |
+| `Tier3DelayOn=100`, as the command line has | 4.8 | 13.1 | 28.2 | 53.5 |
+| `LoopOptsCount=10`, `LoopUnrollLimit=20` | 5.0 | 11.0 | 28.4 | 51.7 |
+| thresholds up to ten times as high | 3.2 | 9.4 | 29.9 | 52.5 |
+| `FreqInlineSize=100` | 5.2 | 8.5 | 28.2 | 49.5 |
+| | | | | |
+| as it is | 4.6 | 11.5 | 25.6 | 48.4 |
+| `FreqInlineSize=100` | 4.9 | 7.9 | 25.6 | 45.1 |
+| `FreqInlineSize=60` | 4.7 | 6.7 | 24.8 | 42.9 |
+
+Less inlining looked like a gain of a tenth there. On the cluster, 100 saved 5.5 core-seconds once and cost the tasks perhaps 1.5%, and 60 cost them more than it saved. So it would pay only up to some 300 core-seconds an executor, and lose in a batch, on large machines and in long jobs. We left it.
+What removes the compiler's time is an executor that outlives its job, as in a [batch](../docs/batch.md).

@@ -14,7 +14,7 @@ it called everything "computing" that was no fetch or write, and so also the wai
 | Spark's task metrics, from a listener | They have no wait but the shuffle's. Events come late, and are dropped when the driver is busy, which is when they matter. |
 | a timer around each call that may wait | It is exact, but finds only the waits that somebody has foreseen. The name node is called from inside HDFS's streams. |
 | the stacks of all tasks, at a fixed rate | Reading a stack stops every thread, also on a machine that only computes. And a stack cannot tell a thread that runs from one that waits for a processor. |
-| the machine's counters alone | They belong to all its processes and containers, and do not say what a task waits for. One of them is kept, as `processors_busy`. |
+| the machine's counters alone | They belong to all its processes and containers, and do not say what a task waits for. They are kept beside the shares, as `processors`. |
 | **exact clocks, the kernel's state of each task's thread, and the stacks of only those that sleep** | Chosen. A busy executor is hardly ever stopped, and an idle one loses nothing by it. |
 
 The shares are of the job's cores, that is of its places for tasks, and not of the machines' processors. So the CPU of the shuffle's threads and of a data node shows as the tasks' wait for a processor, and not as sending.
@@ -22,6 +22,16 @@ The table of 0.4 counted that the other way.
 
 Half and 90% are taken by the driver's clock, when a host's last result comes. The sums travel with the results, in an accumulator without a name, so they are in no event and no log. An attempt adds about 20 numbers, and the manifest's size does not depend on the number of machines.
 A task that only waited for a unit to claim does not count, since it ends with the stage, and would make every machine the last.
+
+On the first cluster, half of `join 1` was "waiting for a processor", and the summary said only that the processors were 97% busy. So it now also says who had them.
+
+## What it costs
+
+By async-profiler, in `nightly`: the sampler and the clocks took 0.33 of an executor's 126 CPU seconds on a cluster of two-core machines, and 0.07 of 49 on one busy machine. There the reading of stacks stopped each executor about 30 times, for 29 ms in all, in about 18 s.
+
+## The limit
+
+`ClusterFloor` moved a job's bytes through Spark's shuffle and HDFS, so it hid their cost. `harness/full-size limit` moves them by bare TCP and direct writes. A barrier stage of Spark's only starts it on every worker at once, so it takes one command on one machine.
 
 ## What is rough
 

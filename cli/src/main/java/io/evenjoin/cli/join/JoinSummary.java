@@ -73,7 +73,7 @@ public record JoinSummary(Committed committed, String out, Phases phases) {
                 .with("rounds", report.rounds())
                 .with("keys_first", json(report.keysFirst()))
                 .with("core_seconds", json(CoreTime.of(report.stages())))
-                .with("main_cause", phases.sentence())
+                .with("main_cause", phases.areMeasured() ? phases.sentence() : null)
                 .with("phases", phases.all().stream().map(PhaseSummary::json).toList())
                 .with(
                         "workers",

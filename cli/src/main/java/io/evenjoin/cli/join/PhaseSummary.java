@@ -4,6 +4,7 @@ import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.core.report.Activity;
 import io.evenjoin.core.report.LastMachines;
 import io.evenjoin.core.report.Phase;
+import io.evenjoin.core.report.ProcessorTime;
 import io.evenjoin.core.report.StageTimes;
 import io.evenjoin.core.report.Traffic;
 import java.util.Locale;
@@ -32,11 +33,18 @@ final class PhaseSummary {
         }
         JsonSummary waits = new JsonSummary();
         times.waits().forEach(activity -> waits.withRounded(activity.key(), times.share(activity)));
+        ProcessorTime processors = times.processors();
         Traffic traffic = times.traffic();
         return phase.with("machines", times.machines())
                 .with("shares", shares)
                 .with("waited_for", waits)
-                .withRounded("processors_busy", times.busyShare())
+                .with(
+                        "processors",
+                        new JsonSummary()
+                                .withRounded("executor", processors.share(processors.executor()))
+                                .withRounded("others", processors.share(processors.others()))
+                                .withRounded("stolen", processors.share(processors.stolen()))
+                                .withRounded("idle", processors.share(processors.idle())))
                 .with(
                         "bytes",
                         new JsonSummary()

@@ -26,8 +26,10 @@ public record LastMachines(
         boolean afterFailures) {
     private static final int MAX_HOSTS = 3;
 
-    /** Machines are not late by less than this part of the stage. */
+    /** Machines are not late by less than this part of the stage, or by less than this time. */
     private static final double MIN_DELAY = 0.03;
+
+    private static final double MIN_DELAY_MILLIS = 250;
 
     /** @param inOrder by the time at which they finished */
     static Optional<LastMachines> of(List<MachineWork> inOrder, double coresEach, int failures) {
@@ -39,7 +41,7 @@ public record LastMachines(
         }
         Average last = Average.of(inOrder.subList(size - count, size), coresEach);
         Average usual = Average.of(inOrder.subList(middle, middle + count), coresEach);
-        if (last.doneMillis - usual.doneMillis <= MIN_DELAY * last.doneMillis) {
+        if (last.doneMillis - usual.doneMillis <= Math.max(MIN_DELAY_MILLIS, MIN_DELAY * last.doneMillis)) {
             return Optional.empty();
         }
         Activity cause = Activity.COMPUTING;

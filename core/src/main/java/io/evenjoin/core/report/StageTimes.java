@@ -23,7 +23,7 @@ import java.util.Optional;
  * @param halfMillis when half of the machines had finished, since the stage began
  * @param ninetyMillis the same for 90% of them
  * @param coreMillis up to that 90%, summed over all the job's cores
- * @param busyShare see {@link TaskTimes#busyShare}
+ * @param processors summed over the attempts, so only its shares have a meaning
  * @param whyLast empty with one machine, or if the last ones were hardly late
  */
 public record StageTimes(
@@ -32,7 +32,7 @@ public record StageTimes(
         long halfMillis,
         long ninetyMillis,
         Map<Activity, Long> coreMillis,
-        double busyShare,
+        ProcessorTime processors,
         Traffic traffic,
         Optional<LastMachines> whyLast) {
 
@@ -64,7 +64,7 @@ public record StageTimes(
                 inOrder.get((work.size() - 1) / 2).doneMillis(),
                 ninety,
                 millis,
-                all.busyShare(),
+                all.processors(),
                 all.traffic(),
                 LastMachines.of(inOrder, (double) cores / work.size(), failures)));
     }

@@ -19,8 +19,7 @@ public final class TaskTimes implements Serializable {
     private long elapsed;
     private long cpu;
     private long paused;
-    private long busyTicks;
-    private long ticks;
+    private ProcessorTime processors = ProcessorTime.NONE;
     private Traffic traffic = Traffic.NONE;
 
     public TaskTimes addSample(Activity activity, long nanos) {
@@ -35,10 +34,9 @@ public final class TaskTimes implements Serializable {
         return this;
     }
 
-    /** Takes the time that all the machine's processors were busy, and that they had, in any one unit. */
-    public TaskTimes addProcessors(long busy, long all) {
-        busyTicks += busy;
-        ticks += all;
+    /** Takes what the machine's processors did while an attempt ran. */
+    public TaskTimes addProcessors(ProcessorTime more) {
+        processors = processors.plus(more);
         return this;
     }
 
@@ -50,7 +48,7 @@ public final class TaskTimes implements Serializable {
     public TaskTimes add(TaskTimes other) {
         IntStream.range(0, sampled.length).forEach(i -> sampled[i] += other.sampled[i]);
         return addClocks(other.elapsed, other.cpu, other.paused)
-                .addProcessors(other.busyTicks, other.ticks)
+                .addProcessors(other.processors)
                 .addTraffic(other.traffic);
     }
 
@@ -58,9 +56,8 @@ public final class TaskTimes implements Serializable {
         return traffic;
     }
 
-    /** How busy the machines' processors were while these attempts ran, with any work; 0 if that is not known. */
-    double busyShare() {
-        return (double) busyTicks / (double) Math.max(1, ticks);
+    ProcessorTime processors() {
+        return processors;
     }
 
     /** Divides the attempts' duration among all activities, in milliseconds. */

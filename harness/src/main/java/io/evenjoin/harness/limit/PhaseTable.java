@@ -26,7 +26,7 @@ record PhaseTable(JsonNode summary) {
             return total + "\n";
         }
         StringBuilder table = new StringBuilder(
-                "| phase | from | half done | 90% | last | computing | sending | disk | waiting | processors busy | waited for |\n"
+                "| phase | from | half done | 90% | last | computing | sending | disk | waiting | processors: executor, others, stolen, idle | waited for |\n"
                         + "| --- ".repeat(11) + "|\n");
         StringBuilder lastOnes = new StringBuilder();
         double tails = 0;
@@ -56,7 +56,9 @@ record PhaseTable(JsonNode summary) {
         TIMES.forEach(time ->
                 cells.add(String.format(Locale.ROOT, "%.1f", phase.get(time).asDouble())));
         SHARES.forEach(share -> cells.add(percent(phase.path("shares").path(share))));
-        cells.add(percent(phase.path("processors_busy")));
+        StringJoiner processors = new StringJoiner(", ");
+        phase.path("processors").forEach(share -> processors.add(percent(share)));
+        cells.add(processors.toString());
         StringJoiner waits = new StringJoiner(", ");
         phase.path("waited_for")
                 .properties()

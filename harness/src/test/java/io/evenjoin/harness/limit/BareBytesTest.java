@@ -58,7 +58,7 @@ class BareBytesTest {
         PhaseTable table = new PhaseTable(new ObjectMapper().readTree("""
                 {"seconds": 50, "load_ratio": 1.1, "phases": [
                   {"name": "start", "start": 0, "half": 5, "ninety": 5, "last": 5},
-                  {"name": "join 1", "start": 5, "half": 30, "ninety": 40, "last": 50, "processors_busy": 0.9,
+                  {"name": "join 1", "start": 5, "half": 30, "ninety": 40, "last": 50, "processors": {"executor": 0.9, "idle": 0.1},
                    "shares": {"computing": 0.4, "sending": 0.3, "disk": 0.1, "waiting": 0.2}, "waited_for": {"name_node": 0.2},
                    "bytes": {"written": 7}, "why_last": "w finished late."}]}"""));
 
@@ -67,7 +67,7 @@ class BareBytesTest {
                 .contains(
                         "2.5 times the limit",
                         "tails were 20.0%",
-                        "| `join 1` | 5.0 | 30.0 | 40.0 | 50.0 | 40% | 30% | 10% | 20% | 90% | name node 20% |",
+                        "| `join 1` | 5.0 | 30.0 | 40.0 | 50.0 | 40% | 30% | 10% | 20% | 90%, 10% | name node 20% |",
                         "- `join 1`: w finished late.");
     }
 }

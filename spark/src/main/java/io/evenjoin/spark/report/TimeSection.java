@@ -118,9 +118,7 @@ record TimeSection(Phases phases) {
                 .map(activity -> percent(times.share(activity)) + " " + activity.phrase())
                 .collect(Collectors.joining(", "));
         return (waits.isEmpty() ? "" : waits + ". ")
-                + (times.busyShare() > 0
-                        ? "The machines' processors were " + percent(times.busyShare()) + " busy. "
-                        : "")
+                + times.processors().sentence().map(sentence -> sentence + " ").orElse("")
                 + times.whyLast().map(last -> "Last: " + last.sentence()).orElse("");
     }
 

@@ -2,25 +2,25 @@ package io.evenjoin.spark.timing;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.evenjoin.core.report.ProcessorTime;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.StringTokenizer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** What Linux tells of a thread and of the machine. Other systems tell nothing, and no failure here fails a task. */
 final class Kernel {
     private static final int FIRST_BYTES = 256;
 
-    /** The columns of /proc/stat up to the time that a virtual machine's host took, which counts as busy. */
-    private static final int COLUMNS = 8;
+    /** The columns user, nice, system, idle, iowait, irq, softirq and steal. */
+    private static final Pattern MACHINE = Pattern.compile("cpu" + " +(\\d{1,18})".repeat(8));
 
-    private static final int IDLE = 3;
-    private static final int IDLE_FOR_A_DISK = 4;
-
-    /** The time of all the machine's processors since it started. */
-    record Ticks(long busy, long all) {}
+    /** After the name and eleven other fields come the times in user and in system mode. */
+    private static final Pattern PROCESS = Pattern.compile("(?s).*\\)(?: \\S+){11} (\\d{1,18}) (\\d{1,18})");
 
     private Kernel() {}
 
@@ -39,18 +39,21 @@ final class Kernel {
         return afterName < 0 ? 'S' : text.charAt(afterName + 2);
     }
 
-    static Ticks ticks() {
-        StringTokenizer words = new StringTokenizer(firstBytes("/proc/stat"));
-        long busy = 0;
-        long all = 0;
-        if (words.countTokens() > COLUMNS && words.nextToken().equals("cpu")) {
-            for (int column = 0; column < COLUMNS; column++) {
-                long ticks = Long.parseLong(words.nextToken());
-                all += ticks;
-                busy += column == IDLE || column == IDLE_FOR_A_DISK ? 0 : ticks;
-            }
+    /** In ticks, since the machine and this process started. */
+    static ProcessorTime processors() {
+        Matcher machine = MACHINE.matcher(firstBytes("/proc/stat"));
+        Matcher process = PROCESS.matcher(firstBytes("/proc/self/stat"));
+        if (!machine.lookingAt() || !process.lookingAt()) {
+            return ProcessorTime.NONE;
         }
-        return new Ticks(busy, all);
+        long own = sum(process, 1, 2);
+        return new ProcessorTime(own, sum(machine, 1, 2, 3, 6, 7) - own, sum(machine, 8), sum(machine, 4, 5));
+    }
+
+    private static long sum(Matcher fields, int... groups) {
+        return IntStream.of(groups)
+                .mapToLong(group -> Long.parseLong(fields.group(group)))
+                .sum();
     }
 
     /** Unlike a channel, this stream also works on a thread that has been interrupted. */

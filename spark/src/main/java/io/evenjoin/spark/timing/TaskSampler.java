@@ -55,7 +55,12 @@ final class TaskSampler {
         for (long last = System.nanoTime(); goesOn(); ) {
             LockSupport.parkNanos(pause);
             long now = System.nanoTime();
-            long stopped = sample(now - last);
+            long stopped = 0;
+            try {
+                stopped = sample(now - last);
+            } catch (OutOfMemoryError ofATask) {
+                // The task that has filled the heap reports it. Uncaught, it would end the executor.
+            }
             last = now;
             pause = Math.min(MAX_PAUSE_NANOS, Math.max(MIN_PAUSE_NANOS, (3 * pause + PAUSE_PER_STOP * stopped) / 4));
         }

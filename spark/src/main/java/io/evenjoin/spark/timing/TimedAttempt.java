@@ -1,6 +1,7 @@
 package io.evenjoin.spark.timing;
 
 import io.evenjoin.core.report.Activity;
+import io.evenjoin.core.report.ProcessorTime;
 import io.evenjoin.core.report.TaskTimes;
 import io.evenjoin.core.report.Traffic;
 import java.lang.management.GarbageCollectorMXBean;
@@ -14,7 +15,7 @@ import org.apache.spark.executor.TaskMetrics;
 public final class TimedAttempt {
     private final Thread thread = Thread.currentThread();
     private final Optional<Path> status = Kernel.statusOfThisThread();
-    private final Kernel.Ticks startTicks = Kernel.ticks();
+    private final ProcessorTime startProcessors = Kernel.processors();
     private final long startNanos = System.nanoTime();
     private final long startCpuNanos = cpuNanos();
     private final long startPausedNanos = pausedNanos();
@@ -30,11 +31,10 @@ public final class TimedAttempt {
 
     public synchronized TaskTimes end(TaskMetrics metrics) {
         TaskSampler.OF_PROCESS.forget(this);
-        Kernel.Ticks ticks = Kernel.ticks();
         return new TaskTimes()
                 .add(sampled)
                 .addClocks(System.nanoTime() - startNanos, cpuNanos() - startCpuNanos, pausedNanos() - startPausedNanos)
-                .addProcessors(ticks.busy() - startTicks.busy(), ticks.all() - startTicks.all())
+                .addProcessors(Kernel.processors().minus(startProcessors))
                 .addTraffic(new Traffic(
                         metrics.inputMetrics().bytesRead(),
                         metrics.shuffleWriteMetrics().bytesWritten(),

@@ -18,6 +18,8 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.executor.TaskMetrics;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class WaitReasonsTest {
     @Test
@@ -35,6 +37,13 @@ class WaitReasonsTest {
                     .orElseThrow();
             assertThat(stage.waits()).contains(Activity.NAME_NODE).doesNotContain(Activity.SHUFFLE, Activity.RESULT);
         }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void readsTheKernelsCounters() {
+        assertThat(Kernel.processors().executor()).isPositive();
+        assertThat(Kernel.statusOfThisThread().map(Kernel::state)).contains('R');
     }
 
     /** A class that is moved would silently turn its waits into "other". */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.evenjoin.core.report.Activity;
 import io.evenjoin.core.report.LastMachines;
+import io.evenjoin.core.report.ProcessorTime;
 import io.evenjoin.core.report.StageTimes;
 import io.evenjoin.core.report.Traffic;
 import java.time.Instant;
@@ -29,7 +30,7 @@ record StoredStageTimes(
         long halfMillis,
         long ninetyMillis,
         Map<String, Long> coreMillis,
-        double busyShare,
+        Processors processors,
         Bytes bytes,
         @JsonInclude(JsonInclude.Include.NON_NULL) Last whyLast) {
     StoredStageTimes {
@@ -47,7 +48,7 @@ record StoredStageTimes(
                 times.halfMillis(),
                 times.ninetyMillis(),
                 millis,
-                times.busyShare(),
+                Processors.of(times.processors()),
                 new Bytes(traffic.read(), traffic.shuffled(), traffic.fetched(), traffic.written()),
                 times.whyLast().map(Last::of).orElse(null));
     }
@@ -61,7 +62,7 @@ record StoredStageTimes(
                 halfMillis,
                 ninetyMillis,
                 millis,
-                busyShare,
+                processors == null ? ProcessorTime.NONE : processors.live(),
                 new Traffic(bytes.read, bytes.shuffled, bytes.fetched, bytes.written),
                 Optional.ofNullable(whyLast).map(Last::live));
     }
@@ -72,6 +73,16 @@ record StoredStageTimes(
                 .filter(activity -> activity.key().equals(key))
                 .findFirst()
                 .orElse(Activity.OTHER);
+    }
+
+    record Processors(long executor, long others, long stolen, long idle) {
+        static Processors of(ProcessorTime time) {
+            return new Processors(time.executor(), time.others(), time.stolen(), time.idle());
+        }
+
+        ProcessorTime live() {
+            return new ProcessorTime(executor, others, stolen, idle);
+        }
     }
 
     record Bytes(long read, long shuffled, long fetched, long written) {}

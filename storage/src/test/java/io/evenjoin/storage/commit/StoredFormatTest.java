@@ -15,6 +15,7 @@ import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.report.LastMachines;
 import io.evenjoin.core.report.PackedRowCounts;
+import io.evenjoin.core.report.ProcessorTime;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.report.StageSpan;
 import io.evenjoin.core.report.StageTimes;
@@ -55,7 +56,8 @@ class StoredFormatTest {
                           {"name": "t", "startMillis": 41, "endMillis": 42, "tasks": 43, "retries": 44,
                            "coreTime": {"computing": 0, "fetching": 0, "writing": 0, "idle": 0},
                            "times": {"startedAtMillis": 45, "machines": 46, "halfMillis": 48, "ninetyMillis": 49,
-                                     "coreMillis": {"name_node": 50}, "busyShare": 0.51,
+                                     "coreMillis": {"name_node": 50},
+                                     "processors": {"executor": 51, "others": 60, "stolen": 61, "idle": 62},
                                      "bytes": {"read": 52, "shuffled": 53, "fetched": 54, "written": 55},
                                      "whyLast": {"hosts": ["j"], "count": 56, "lateMillis": 57, "activity": "shuffle",
                                                  "bytesRatio": 58.0, "timeRatio": 59.0, "afterFailures": true}}}],
@@ -72,7 +74,7 @@ class StoredFormatTest {
                 48,
                 49,
                 Map.of(Activity.NAME_NODE, 50L),
-                0.51,
+                new ProcessorTime(51, 60, 61, 62),
                 new Traffic(52, 53, 54, 55),
                 Optional.of(new LastMachines(List.of("j"), 56, 57, Activity.SHUFFLE, 58, 59, true)));
         Manifest manifest = new Manifest(
