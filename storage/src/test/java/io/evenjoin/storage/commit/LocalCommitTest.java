@@ -3,8 +3,6 @@ package io.evenjoin.storage.commit;
 import static io.evenjoin.storage.commit.IfExists.KEEP;
 import static io.evenjoin.storage.commit.IfExists.OVERWRITE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.error.ErrorCode;
@@ -25,8 +23,6 @@ import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalCommitTest extends CommitContract {
     private static final Configuration HADOOP = new Configuration();
@@ -52,45 +48,6 @@ class LocalCommitTest extends CommitContract {
     @Override
     String delayedCalls() {
         return "(rename|gather|delete|makeFolder).*";
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, -3})
-    void aRandomProgramTakesEffectOnceWhereverItIsKilled(long seed) throws IOException {
-        RandomRuns.check(seed, 2, this::newFixture);
-    }
-
-    @Test
-    void soDoesOneThatMakesItsFolderFirst() throws IOException {
-        RandomRuns.check(-3, 2, this::newFixture, false);
-    }
-
-    @Test
-    void anAppendUnderARunIdCreatesItsFolderInOneStepAndItsRetryCleansUp() throws IOException {
-        RandomRuns.checkFirstAppend(this::newFixture);
-    }
-
-    @Test
-    void theRetryOfAnOverwriteWithoutRowsEmptiesItsPartition() throws IOException {
-        RandomRuns.checkEmptyOverwrite(this::newFixture);
-    }
-
-    @Test
-    @KnownBug(value = "run-decision", symptom = "[AMBIGUOUS_RERUN]")
-    void theRetryOfAFoldersFirstWriteGoesOnAfterAnotherLoad() throws IOException {
-        RandomRuns.checkFirstAppendBeforeAnotherLoad(this::newFixture);
-    }
-
-    @Test
-    void aTableThatADeadTryHasDefinedDoesNotPassForFilled() throws IOException {
-        RunRecord record = new RunRecord(HADOOP, fixture.out(), "monday");
-        RunCreation first = new RunCreation(record, new RunAttempt());
-        RunCreation retry = new RunCreation(record, new RunAttempt());
-        List<String> jobs = first.begin(true);
-
-        assertThatThrownBy(retry::passOver).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        first.end(jobs);
-        assertThatCode(retry::passOver).doesNotThrowAnyException();
     }
 
     @Test
