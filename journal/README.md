@@ -140,6 +140,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [A number of files without a shuffle](merging-files.md): concatenating row groups, and why `ORDER BY` still joins twice.
 - [Chains of joins](chains-of-joins.md): a lower join's tasks are the next one's mappers, unions are read directly, and the product goes last.
 - [Less work after the join](less-after-the-join.md): generators in the projection, distinct counts before the pairs, and a sort's ranges from a sample.
+- [One reader for every path](one-reader-for-paths.md): `sql` and a batch read a path as `join` does, and Spark reads a declared table.
 - [Compared sums of doubles](no-exact-sums.md): they are computed once; [exact sums](sums-of-fixed-width.md) gave wrong rows of their own.
 - [Ordered fetches](ordered-fetches.md): small blocks are fetched together and sorted.
 - [Storing a side once](spooled-sides.md): measured against the audit of its lineage, and not built.

@@ -2,11 +2,11 @@ package io.evenjoin.cli.batch;
 
 import io.evenjoin.cli.batch.BatchFile.Line;
 import io.evenjoin.cli.join.JobOptions;
+import io.evenjoin.cli.schema.UnreadableColumns;
 import io.evenjoin.cli.session.ResultSettings;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.cli.table.InputTable;
-import io.evenjoin.cli.text.StatementText;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.ErrorKind;
 import io.evenjoin.core.error.EvenJoinException;
@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IORunnable;
@@ -34,6 +35,9 @@ import org.apache.spark.sql.SparkSession;
  */
 final class BatchValidator {
     static final int LINES_AT_ONCE = 8;
+
+    private static final Set<ErrorCode> OF_FILES = Set.of(
+            ErrorCode.MISSING_INPUT, ErrorCode.CORRUPT_INPUT, ErrorCode.MALFORMED_INPUT, ErrorCode.UNSUPPORTED_FORMAT);
 
     private final Session session;
     private final Options options;
@@ -70,7 +74,8 @@ final class BatchValidator {
         order.revise();
         all.forEach(this::checkOrder);
         checkPartitions(lines);
-        inParallel(all.stream().filter(BatchJob::canBePlanned).toList(), job -> noteMistakes(job.line(), job::plan));
+        inParallel(
+                all.stream().filter(BatchJob::canBePlanned).toList(), job -> noteMistakes(job.line(), () -> plan(job)));
         order.revise();
         if (!mistakes.isEmpty()) {
             throw new EvenJoinException(
@@ -87,6 +92,17 @@ final class BatchValidator {
         return spark.conf().get(SparkSettings.TIME_ZONE) + " " + ResultSettings.of(spark);
     }
 
+    /** A bad file fails a statement in its turn, and keeps no other from starting. */
+    private static void plan(BatchJob job) {
+        try {
+            job.plan();
+        } catch (EvenJoinException failure) {
+            if (!(job.work() instanceof StatementWork && OF_FILES.contains(failure.code()))) {
+                throw failure;
+            }
+        }
+    }
+
     private Work joinOf(Line line, List<Line> all) throws IOException {
         JobOptions join = options.joins().computeIfAbsent(line, Line::options);
         if (all.stream().anyMatch(other -> other.statement().isPresent())) {
@@ -99,8 +115,8 @@ final class BatchValidator {
         if (lines.stream().allMatch(line -> line.statement().isEmpty())) {
             return Optional.empty();
         }
-        Script script =
-                new Script(session.spark(), options.checkpoint(), BatchValidator::settingsOf, new StatementText());
+        Script script = new Script(
+                session.spark(), options.checkpoint(), BatchValidator::settingsOf, UnreadableColumns::checkWrite);
         for (Line line : lines) {
             if (line.statement().isPresent()) {
                 noteMistakes(line.number(), () -> addStatement(line, script));

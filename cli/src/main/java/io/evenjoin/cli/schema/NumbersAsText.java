@@ -64,6 +64,7 @@ import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.MapType;
+import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.MetadataBuilder;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
@@ -174,6 +175,11 @@ public final class NumbersAsText {
         return field.metadata().contains(MARK);
     }
 
+    /** A column's metadata without what has been inferred of its text. */
+    public static Metadata withoutMarks(Metadata column) {
+        return column.contains(MARK) || EmptyColumns.isOne(column) ? Metadata.empty() : column;
+    }
+
     /** The type without the marks of its nested fields. */
     public static DataType withoutMarks(DataType type) {
         return type.json().contains(MARK) ? DataType.fromDDL(type.sql()) : type;
@@ -200,13 +206,25 @@ public final class NumbersAsText {
             all.stream()
                     .filter(other -> other instanceof CTERelationDef definition && definition.id() == use.cteId())
                     .forEach(definition -> followByPosition(asJava(definition.output()), use));
-        } else if (operator instanceof LogicalRelation) {
-            followByPosition(asJava(operator.output()), operator);
+        } else if (operator instanceof LogicalRelation table) {
+            followByPosition(asJava(table.output()), table);
+            asJava(table.output())
+                    .forEach(column -> markIn(table, column.name())
+                            .ifPresent(mark ->
+                                    sources.putIfAbsent(column.exprId(), new Source(column.name(), false, mark))));
         } else if (operator instanceof Expand expand) {
             asJava(expand.projections()).forEach(row -> followByPosition(asJava(row), expand));
         } else if (operator instanceof Generate generate) {
             asJava(generate.generatorOutput()).forEach(column -> note(column, (Expression) generate.generator()));
         }
+    }
+
+    /** The columns of a path in SQL have their marks only in the table's own schema. */
+    private static Optional<TextMark> markIn(LogicalRelation table, String column) {
+        return Stream.of(table.relation().schema().fields())
+                .filter(field -> field.name().equals(column) && isOne(field))
+                .map(field -> TextMark.of(field.metadata().getMetadata(MARK)))
+                .findFirst();
     }
 
     private void followAliases(Expression expression) {

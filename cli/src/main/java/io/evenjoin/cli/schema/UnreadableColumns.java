@@ -4,11 +4,15 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.QueryExecution;
+import org.apache.spark.sql.execution.command.DataWritingCommand;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.Metadata;
@@ -53,19 +57,34 @@ public final class UnreadableColumns {
 
     /** The query, unless it still reads such a column once Spark has pruned those that it does not need. */
     public static Dataset<Row> checked(Dataset<Row> query) {
-        requireNoNumbersOrderedAsText(query.queryExecution().analyzed());
-        if (mayRead(query.queryExecution().analyzed())) {
-            LogicalPlan pruned = query.queryExecution().optimizedPlan();
-            asJava(pruned.output()).forEach(column -> requireReadable(column.metadata()));
-            requireNoneReferredTo(pruned);
-        }
+        requireSound(query.queryExecution());
         return query;
     }
 
-    private static boolean mayRead(LogicalPlan plan) {
+    /** The same for a statement's write. One that reads no inferred text and no such column is left as Spark has it. */
+    public static void checkWrite(QueryExecution write) {
+        if (mayRead(write.analyzed(), column -> isOne(column) || NumbersAsText.isOne(column))) {
+            requireSound(write);
+        }
+    }
+
+    private static void requireSound(QueryExecution query) {
+        requireNoNumbersOrderedAsText(query.analyzed());
+        if (mayRead(query.analyzed(), UnreadableColumns::isOne)) {
+            LogicalPlan pruned = query.optimizedPlan();
+            LogicalPlan rows = pruned instanceof DataWritingCommand write ? write.query() : pruned;
+            asJava(rows.output()).forEach(column -> requireReadable(column.metadata()));
+            requireNoneReferredTo(pruned);
+        }
+    }
+
+    private static boolean mayRead(LogicalPlan plan, Predicate<StructField> isWanted) {
         return operators(plan)
-                .flatMap(operator -> Stream.of(operator.schema().fields()))
-                .anyMatch(UnreadableColumns::isOne);
+                .map(operator -> operator instanceof LogicalRelation table
+                        ? table.relation().schema()
+                        : operator.schema())
+                .flatMap(columns -> Stream.of(columns.fields()))
+                .anyMatch(isWanted);
     }
 
     /** Fails if an operator of the plan or of its subqueries refers to such a column, or orders {@link NumbersAsText}. */

@@ -3,6 +3,7 @@ package io.evenjoin.cli.session;
 import static java.util.Map.entry;
 
 import io.evenjoin.cli.table.IcebergCatalog;
+import io.evenjoin.cli.table.SqlTables;
 import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.cluster.daemon.ClosedPageFilter;
 import io.evenjoin.cluster.layout.Installation;
@@ -191,13 +192,19 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
         return new SparkSettings(merged, cluster);
     }
 
-    /** Adds our extension of Spark SQL to any that the user has named. */
+    /** Adds our extensions of Spark SQL to any that the user has named. */
     public SparkSettings withExtension() {
         // Start the compatibility check now, so that the extension need not wait for it once Spark has started.
         var unused = CompletableFuture.runAsync(Compatibility::ofDropInJar);
         String others = values.getOrDefault(EXTENSIONS, "");
         String ours = EvenJoinExtensions.class.getName();
-        return others.contains(ours) ? this : with(Map.of(EXTENSIONS, others.isEmpty() ? ours : others + "," + ours));
+        return with(Map.of(
+                EXTENSIONS,
+                Stream.concat(Stream.of(others.split(",", -1)), Stream.of(ours, SqlTables.class.getName()))
+                        .map(String::strip)
+                        .filter(name -> !name.isEmpty())
+                        .distinct()
+                        .collect(Collectors.joining(","))));
     }
 
     /**

@@ -13,6 +13,7 @@ import io.evenjoin.storage.table.TableFiles;
 import io.evenjoin.storage.table.TableLogs;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -28,7 +29,12 @@ import scala.Option;
 /** A table that is one file, or all files under a folder. */
 interface FileTable extends InputTable {
     static FileTable open(Configuration hadoop, String location, ReadOptions given) throws IOException {
-        TableFiles files = TableFiles.list(hadoop, location);
+        return of(hadoop, TableFiles.list(hadoop, location), given, ReadOptions.NONE);
+    }
+
+    /** @param csvDefaults stand in for options that are not given, but settle no doubt as those do */
+    static FileTable of(Configuration hadoop, TableFiles files, ReadOptions given, ReadOptions csvDefaults)
+            throws IOException {
         requirePlain(files);
         TableLogs.requireNone(files);
         InputFormat format = InputFormat.of(files, given);
@@ -36,7 +42,7 @@ interface FileTable extends InputTable {
         return switch (format) {
             case PARQUET -> ParquetTable.open(hadoop, files);
             case ORC -> OrcTable.open(hadoop, files, options);
-            case CSV -> new TextTable(files, zone -> CsvSurvey.of(files, options, zone, hadoop));
+            case CSV -> new TextTable(files, zone -> CsvSurvey.of(files, options, csvDefaults, zone, hadoop));
             case JSON -> new TextTable(files, zone -> JsonSurvey.of(files, options, zone, hadoop));
         };
     }
@@ -67,7 +73,7 @@ interface FileTable extends InputTable {
         PartitionSpec partitions =
                 repeatedColumns().checked(PartitionSpecs.of(files(), stored), spark, stored, format, strict);
         return spark.baseRelationToDataFrame(new HadoopFsRelation(
-                ListedFileIndex.of(spark, files(), partitions),
+                ListedFileIndex.of(spark, List.of(files().root()), files(), partitions),
                 partitions.partitionColumns(),
                 stored,
                 Option.empty(),

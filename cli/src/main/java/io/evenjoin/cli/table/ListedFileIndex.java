@@ -18,27 +18,29 @@ import scala.collection.immutable.Map.Map1;
  * Builds a Spark file index of exactly the files that we listed. It poses as a cache, so that Spark lists nothing.
  */
 final class ListedFileIndex extends FileStatusCache {
+    private final Path firstRoot;
     private final FileStatus[] files;
 
-    private ListedFileIndex(FileStatus[] files) {
+    private ListedFileIndex(Path firstRoot, FileStatus[] files) {
+        this.firstRoot = firstRoot;
         this.files = files;
     }
 
-    static FileIndex of(SparkSession spark, TableFiles table, PartitionSpec partitions) {
+    static FileIndex of(SparkSession spark, List<Path> roots, TableFiles table, PartitionSpec partitions) {
         String recursive = String.valueOf(partitions.partitionColumns().isEmpty());
         return new InMemoryFileIndex(
                 spark,
-                asScala(List.of(table.root())).toSeq(),
+                asScala(roots).toSeq(),
                 new Map1<>("recursiveFileLookup", recursive),
                 Option.empty(),
-                new ListedFileIndex(table.files().toArray(FileStatus[]::new)),
+                new ListedFileIndex(roots.get(0), table.files().toArray(FileStatus[]::new)),
                 Option.apply(partitions),
                 Option.empty());
     }
 
     @Override
     public Option<FileStatus[]> getLeafFiles(Path root) {
-        return Option.apply(files);
+        return Option.apply(root.equals(firstRoot) ? files : new FileStatus[0]);
     }
 
     @Override

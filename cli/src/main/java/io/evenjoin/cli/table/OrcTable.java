@@ -10,6 +10,7 @@ import io.evenjoin.spark.scan.VersionedFormat;
 import io.evenjoin.spark.shim.CatalystRules;
 import io.evenjoin.storage.definition.ReadOptions;
 import io.evenjoin.storage.store.Concurrently;
+import io.evenjoin.storage.store.StoreFailure;
 import io.evenjoin.storage.table.TableFiles;
 import io.evenjoin.storage.version.FileVersions;
 import java.io.IOException;
@@ -142,7 +143,8 @@ record OrcTable(
     }
 
     private static Footer footer(Path file, Configuration hadoop) {
-        try (Reader reader = OrcFile.createReader(file, OrcFile.readerOptions(hadoop))) {
+        try (Reader reader =
+                StoreFailure.retrying(file.toUri(), () -> OrcFile.createReader(file, OrcFile.readerOptions(hadoop)))) {
             boolean isOfSpark = reader.hasMetadataValue("org.apache.spark.version");
             TypeDescription schema = reader.getSchema().clone();
             if (!isOfSpark) {

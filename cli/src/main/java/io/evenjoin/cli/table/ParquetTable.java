@@ -12,6 +12,7 @@ import io.evenjoin.storage.scan.FooterCache;
 import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.UnknownFeatures;
 import io.evenjoin.storage.store.Concurrently;
+import io.evenjoin.storage.store.StoreFailure;
 import io.evenjoin.storage.table.TableFiles;
 import io.evenjoin.storage.version.FileVersion;
 import io.evenjoin.storage.version.FileVersions;
@@ -168,7 +169,9 @@ final class ParquetTable implements FileTable {
             Configuration hadoop,
             ParquetReadOptions options)
             throws IOException {
-        try (ParquetFileReader reader = ParquetFileReader.open(HadoopInputFile.fromStatus(file, hadoop), options)) {
+        try (ParquetFileReader reader = StoreFailure.retrying(
+                file.getPath().toUri(),
+                () -> ParquetFileReader.open(HadoopInputFile.fromStatus(file, hadoop), options))) {
             return new Footer(file.getPath(), reader.getFooter());
         } catch (IOException | RuntimeException failure) {
             EvenJoinException error =

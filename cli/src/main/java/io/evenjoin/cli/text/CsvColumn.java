@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.commons.lang3.StringUtils;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.NullType;
@@ -44,9 +43,6 @@ public final class CsvColumn {
     private boolean hasEmptyText;
     private boolean hasDigit;
     private boolean hasMidnight;
-
-    /** The number of digits, if each value has only digits and equally many. Otherwise -1, or 0 before the first. */
-    private int width;
 
     /** Up to two forms of its ISO times. */
     private final Set<String> spellings = new HashSet<>();
@@ -82,7 +78,6 @@ public final class CsvColumn {
             timeForms.add(TextMark.spellingOf(value));
         }
         hasEmptyText |= value.isEmpty();
-        includeWidth(width >= 0 && StringUtils.containsOnly(value, "0123456789") ? value.length() : -1);
         if (kind instanceof StringType || value.isEmpty()) {
             return;
         }
@@ -106,7 +101,6 @@ public final class CsvColumn {
         hasDigit |= other.hasDigit;
         other.timeForms.stream().filter(any -> timeForms.size() < 2).forEach(timeForms::add);
         other.spellings.stream().filter(any -> spellings.size() < 2).forEach(spellings::add);
-        includeWidth(other.width);
         hasMidnight |= other.hasMidnight;
         hasEmptyText |= other.hasEmptyText;
     }
@@ -121,20 +115,6 @@ public final class CsvColumn {
     /** Its mark if it is read as text, whatever type would keep its values. */
     Optional<TextMark> markAsText() {
         return mark(TYPES_THAT_KEEP.getOrDefault(kind, Set.of()));
-    }
-
-    /** The same in a table all of whose columns are text. Its numbers are plain ones, so Spark may convert them, and order those of one width. */
-    Optional<TextMark> markWithoutInference() {
-        return (kind.equals(DataTypes.DoubleType) ? mark(numbers.exactTypes()) : markAsText())
-                .map(mark -> width > 0
-                        ? new TextMark(
-                                mark.likelyType(),
-                                mark.exactTypes(),
-                                Optional.of("0".repeat(width)),
-                                false,
-                                Set.of(),
-                                Map.of())
-                        : mark);
     }
 
     private Optional<TextMark> mark(Set<String> exactTypes) {
@@ -152,12 +132,6 @@ public final class CsvColumn {
             return numbers.type().filter(any -> !numbers.mayNeedItsZeros()).orElse(DataTypes.StringType);
         }
         return kind instanceof NullType ? DataTypes.StringType : kind;
-    }
-
-    private void includeWidth(int other) {
-        if (other != 0) {
-            width = width == 0 || width == other ? other : -1;
-        }
     }
 
     private void include(DataType other) {

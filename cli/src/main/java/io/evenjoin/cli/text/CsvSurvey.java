@@ -17,7 +17,6 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -46,7 +45,6 @@ public final class CsvSurvey {
     private final ReadOptions options;
     private final StrayQuotes quotes;
     private final DeclaredTypes declared;
-    private final List<String> namesByPosition;
     private final List<String> names = new ArrayList<>();
     private final List<CsvColumn> columns = new ArrayList<>();
     private final List<Optional<Predicate<String>>> checks = new ArrayList<>();
@@ -54,29 +52,28 @@ public final class CsvSurvey {
     private final String quoting;
     private boolean isPlain;
 
-    /**
-     * @param options the given ones, completed by {@link CsvDialect}
-     * @param names those of the columns by their positions, or none if the files name them
-     */
-    private record Reading(ReadOptions options, ReadOptions given, DeclaredTypes declared, List<String> names) {}
+    /** @param options the given ones, completed by {@link CsvDialect} */
+    private record Reading(ReadOptions options, ReadOptions given, DeclaredTypes declared) {}
 
     private CsvSurvey(Path file, Reading reading) {
         this.file = file;
         options = reading.options();
         quotes = new StrayQuotes(reading.given(), options);
         declared = reading.declared();
-        namesByPosition = reading.names();
         nullValue = options.find("nullValue").orElse(null);
         quoting = options.find("quote").orElseThrow() + options.find("escape").orElseThrow();
         isPlain = CsvFormat.isPlain(options);
     }
 
-    public static TextLayout of(TableFiles table, ReadOptions given, ZoneId zone, Configuration hadoop)
+    public static TextLayout of(
+            TableFiles table, ReadOptions given, ReadOptions defaults, ZoneId zone, Configuration hadoop)
             throws IOException {
-        ReadOptions options = CsvDialect.complete(given, table, hadoop);
+        ReadOptions options = CsvDialect.complete(defaults.with(given.values()), table, hadoop);
         DeclaredTypes declared = new DeclaredTypes(options, zone);
-        List<CsvSurvey> files = ofEach(table, new Reading(options, given, declared, List.of()), hadoop);
-        CsvSurvey all = sum(files)
+        List<CsvSurvey> files = ofEach(table, new Reading(options, given, declared), hadoop);
+        CsvSurvey all = files.stream()
+                .filter(each -> !each.names.isEmpty())
+                .reduce(CsvSurvey::add)
                 .orElseThrow(() -> new EvenJoinException(
                         ErrorCode.MALFORMED_INPUT,
                         table.root() + " has no header.",
@@ -84,21 +81,6 @@ public final class CsvSurvey {
         Set<String> declaredNames =
                 all.names.stream().filter(name -> declared.of(name).isPresent()).collect(Collectors.toSet());
         return layout(files, all.schema(), declaredNames, options);
-    }
-
-    /** For a statement's table, whose columns are the files' by position. */
-    static TextLayout of(
-            TableFiles table, ReadOptions given, String escape, TableColumns columns, ZoneId zone, Configuration hadoop)
-            throws IOException {
-        ReadOptions options =
-                CsvDialect.complete(escape.isEmpty() ? given : given.with(Map.of("escape", escape)), table, hadoop);
-        List<String> names = List.of(columns.schema().names());
-        List<CsvSurvey> files =
-                ofEach(table, new Reading(options, given, new DeclaredTypes(options, zone, columns), names), hadoop);
-        Optional<CsvSurvey> all = sum(files);
-        StructType marked = columns.marked(name ->
-                all.flatMap(found -> found.columns.get(names.indexOf(name)).markWithoutInference()));
-        return layout(files, marked, Set.copyOf(names), options);
     }
 
     private static List<CsvSurvey> ofEach(TableFiles table, Reading reading, Configuration hadoop) throws IOException {
@@ -114,10 +96,6 @@ public final class CsvSurvey {
                 table,
                 options.encoding(),
                 file -> large.containsKey(file) ? large.get(file) : new CsvSurvey(file, reading).read(hadoop));
-    }
-
-    private static Optional<CsvSurvey> sum(List<CsvSurvey> files) {
-        return files.stream().filter(each -> !each.names.isEmpty()).reduce(CsvSurvey::add);
     }
 
     private static TextLayout layout(
@@ -228,10 +206,6 @@ public final class CsvSurvey {
             throw TextErrors.atLine(
                     file, line, "should name the columns, but has no name after its first field.", IF_TITLED);
         }
-        if (!namesByPosition.isEmpty()) {
-            takeColumnsByPosition(first, isHeader, line);
-            return;
-        }
         boolean isNamedBySchema = !isHeader
                 && declared.names().size() == first.length
                 && !declared.names().stream().allMatch(name -> name.matches("_c\\d+"));
@@ -251,22 +225,6 @@ public final class CsvSurvey {
         }
     }
 
-    /** The header need not have the table's names, but must be that of the other files. */
-    private void takeColumnsByPosition(String[] first, boolean isHeader, long line) {
-        if (first.length != namesByPosition.size()) {
-            throw TextErrors.atLine(
-                    file,
-                    line,
-                    "has %d fields, but its table has the columns %s.".formatted(first.length, namesByPosition),
-                    "Give the table one column for each field, and check its separator.");
-        }
-        for (int i = 0; i < first.length; i++) {
-            names.add(isHeader ? TextFile.strip(Objects.toString(first[i], "")).toLowerCase(Locale.ROOT) : "");
-            columns.add(new CsvColumn());
-            checks.add(declared.of(namesByPosition.get(i)).map(declared::fits));
-        }
-    }
-
     private void addRecord(String[] fields, long line) {
         isPlain = isPlain && CsvFormat.isPlain(fields, quoting);
         for (int i = 0; i < fields.length; i++) {
@@ -277,7 +235,7 @@ public final class CsvSurvey {
             if (checks.get(i).isEmpty()) {
                 columns.get(i).add(value);
             } else if (!value.isEmpty() && !checks.get(i).get().test(value)) {
-                throw declared.misfit(file, line, (namesByPosition.isEmpty() ? names : namesByPosition).get(i), value);
+                throw declared.misfit(file, line, names.get(i), value);
             }
         }
     }

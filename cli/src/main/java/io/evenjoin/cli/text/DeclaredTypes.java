@@ -33,9 +33,6 @@ final class DeclaredTypes {
 
     private static final Pattern NOT_FINITE = Pattern.compile("NaN|[-+]?Inf(inity)?");
 
-    /** As in the names of partitions, two digits such as 07 are a number. */
-    private static final Pattern PADDED_CODE = Pattern.compile("0\\d{2,}");
-
     /** Each holds the values of those before it. */
     private static final List<DataType> TIMES =
             List.of(DataTypes.DateType, DataTypes.TimestampNTZType, DataTypes.TimestampType);
@@ -43,12 +40,10 @@ final class DeclaredTypes {
     private final ReadOptions options;
     private final ZoneId zone;
     private final StructType schema;
-    private final boolean areSparksGuess;
 
     DeclaredTypes(ReadOptions options, ZoneId zone) {
         this.options = options;
         this.zone = zone;
-        areSparksGuess = false;
         schema = options.find("schema")
                 .map(
                         ddl -> parse(ddl)
@@ -68,14 +63,7 @@ final class DeclaredTypes {
         }
     }
 
-    DeclaredTypes(ReadOptions options, ZoneId zone, TableColumns columns) {
-        this.options = options;
-        this.zone = zone;
-        schema = columns.converted();
-        areSparksGuess = !columns.areDeclared();
-    }
-
-    static boolean isAllowed(StructField column) {
+    private static boolean isAllowed(StructField column) {
         return ALLOWED.matcher(column.dataType().catalogString()).matches();
     }
 
@@ -136,9 +124,6 @@ final class DeclaredTypes {
 
     /** Spark would read 1,5 as the decimal 15, round a number, cut a time off a date, and move a time that the clocks skip. */
     private boolean isExact(String text, Object valueInUtc, DataType type, Optional<TimePattern> pattern) {
-        if (areSparksGuess && PADDED_CODE.matcher(text).matches()) {
-            return false;
-        }
         if (type instanceof DecimalType decimal) {
             return new BigDecimal(text).stripTrailingZeros().scale() <= decimal.scale();
         }

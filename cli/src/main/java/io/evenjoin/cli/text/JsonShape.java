@@ -13,14 +13,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
-import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
-import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
-import org.apache.spark.sql.types.StructType;
 
 /** What one place in JSON records holds, over all of them. */
 final class JsonShape {
@@ -122,23 +118,15 @@ final class JsonShape {
         if (firstSeen.isEmpty()) {
             return EmptyColumns.field(name);
         }
-        return NumbersAsText.field(name, type(), markAs(type()));
+        return NumbersAsText.field(name, type(), mark());
     }
 
-    /** Its mark under a type. One that Spark has inferred may make text of numbers. */
-    Optional<TextMark> markAs(DataType type) {
-        if (type instanceof ArrayType array) {
-            return child("").markAs(array.elementType());
-        }
-        if (type instanceof StringType && firstSeen.containsKey(Kind.NUMBER)) {
-            return Optional.of(TextMark.UNKNOWN);
+    private Optional<TextMark> mark() {
+        if (firstSeen.containsKey(Kind.ARRAY)) {
+            return child("").mark();
         }
         Map<String, Optional<TextMark>> fields = new LinkedHashMap<>();
-        if (type instanceof StructType struct) {
-            Stream.of(struct.fields())
-                    .forEach(field ->
-                            fields.put(field.name(), child(field.name()).markAs(field.dataType())));
-        }
+        children.forEach((name, shape) -> fields.put(name, shape.mark()));
         return fields.values().stream().anyMatch(Optional::isPresent)
                 ? Optional.of(TextMark.ofFields(fields))
                 : strings.markAsText();

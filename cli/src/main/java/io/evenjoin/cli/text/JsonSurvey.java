@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -43,7 +42,6 @@ public final class JsonSurvey {
 
     private final Path file;
     private final DeclaredTypes declared;
-    private final boolean takesOtherKinds;
     private final JsonShape records = new JsonShape();
     private final Map<String, Optional<Check>> checks = new HashMap<>();
     private long values;
@@ -51,19 +49,16 @@ public final class JsonSurvey {
 
     private record Check(DataType type, Predicate<String> fits) {
         /** As text, Spark would spell a fraction or an object anew. */
-        boolean passes(JsonToken token, String text, boolean takesOtherKinds) {
+        boolean passes(JsonToken token, String text) {
             boolean isOfKind = type instanceof StringType
                     ? token != JsonToken.VALUE_NUMBER_FLOAT
                     : (token == JsonToken.VALUE_STRING) == CatalystRules.isDatetime(type)
                             || type instanceof DecimalType;
-            return token == JsonToken.VALUE_NULL
-                    || (token.isScalarValue() && (isOfKind ? fits.test(text) : takesOtherKinds));
+            return token == JsonToken.VALUE_NULL || (token.isScalarValue() && isOfKind && fits.test(text));
         }
     }
 
-    /** @param takesOtherKinds whether Spark may decide on values such as {@code "NaN"}, or seconds as a timestamp */
-    private JsonSurvey(Path file, DeclaredTypes declared, boolean takesOtherKinds) {
-        this.takesOtherKinds = takesOtherKinds;
+    private JsonSurvey(Path file, DeclaredTypes declared) {
         this.file = file;
         this.declared = declared;
     }
@@ -71,7 +66,11 @@ public final class JsonSurvey {
     public static TextLayout of(TableFiles table, ReadOptions options, ZoneId zone, Configuration hadoop)
             throws IOException {
         DeclaredTypes declared = new DeclaredTypes(options, zone);
-        List<JsonSurvey> files = ofEach(table, options, file -> new JsonSurvey(file, declared, false), hadoop);
+        List<JsonSurvey> files = TextErrors.readAll(table, options.encoding(), file -> {
+            try (JsonParser json = JSON.createParser(InputText.open(file, options, hadoop))) {
+                return new JsonSurvey(file, declared).read(json);
+            }
+        });
         boolean isByLine = files.stream().allMatch(each -> each.isByLine);
         JsonShape all = new JsonShape();
         for (JsonSurvey each : files) {
@@ -90,39 +89,6 @@ public final class JsonSurvey {
                 options.with(TextLayout.STRICT)
                         .with(Map.of("multiLine", String.valueOf(!isByLine)))
                         .values());
-    }
-
-    /** For a statement's table. Spark may have inferred its columns under the option {@code multiLine}, so that must be right. */
-    static TextLayout of(TableFiles table, ReadOptions options, TableColumns columns, ZoneId zone, Configuration hadoop)
-            throws IOException {
-        DeclaredTypes declared = new DeclaredTypes(options, zone, columns);
-        boolean isMultiLine = options.flag("multiLine", false);
-        JsonShape all = new JsonShape();
-        for (JsonSurvey each : ofEach(table, options, file -> new JsonSurvey(file, declared, true), hadoop)) {
-            if (isMultiLine ? each.values > 1 : !each.isByLine) {
-                throw malformed(
-                        each.file,
-                        isMultiLine ? "several JSON values" : "a JSON value that has no line to itself",
-                        LAYOUTS + " Only the latter takes the option multiLine.");
-            }
-            all.add(each.records);
-        }
-        return new TextLayout(
-                columns.marked(name ->
-                        all.child(name).markAs(columns.schema().apply(name).dataType())),
-                options,
-                new JsonFormat(options),
-                options.with(TextLayout.STRICT).values());
-    }
-
-    private static List<JsonSurvey> ofEach(
-            TableFiles table, ReadOptions options, Function<Path, JsonSurvey> survey, Configuration hadoop)
-            throws IOException {
-        return TextErrors.readAll(table, options.encoding(), file -> {
-            try (JsonParser json = JSON.createParser(InputText.open(file, options, hadoop))) {
-                return survey.apply(file).read(json);
-            }
-        });
     }
 
     private static StructType schema(JsonShape records, DeclaredTypes declared, Path table) {
@@ -183,7 +149,7 @@ public final class JsonSurvey {
                 continue;
             }
             JsonShape.requireWholeCharacters(json, file);
-            if (!check.get().passes(json.currentToken(), json.getText(), takesOtherKinds)) {
+            if (!check.get().passes(json.currentToken(), json.getText())) {
                 throw declared.misfit(
                         file,
                         lineOf(json),

@@ -5,9 +5,6 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
@@ -79,13 +76,6 @@ final class NumberRange {
     /** Whether a final zero may tell two values apart, as in the versions 1.1 and 1.10. */
     boolean mayNeedItsZeros() {
         return hasPaddedFraction && leastScale != scale;
-    }
-
-    /** Those of the types to which Spark converts text unasked that keep each number. */
-    Set<String> exactTypes() {
-        return Stream.of(fitsLong ? "BIGINT" : "", fitsDouble ? "DOUBLE" : "")
-                .filter(type -> !type.isEmpty())
-                .collect(Collectors.toSet());
     }
 
     Optional<DataType> type() {

@@ -64,8 +64,18 @@ class InterruptedLineTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"t", "t/day=*", "t/*/*.parquet"})
+    void aLineThatWritesElsewhereMayNot(String path) throws Exception {
+        String line = "INSERT OVERWRITE DIRECTORY 'DIR/copy' USING parquet SELECT v FROM parquet.`DIR/%s`;";
+
+        assertThat(night.runWithoutCheckpoint(line.formatted(path)).err()).contains("Only a part of a write is there");
+
+        assertThat(night.work().path("copy")).doesNotExist();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"t", "t WHERE v <= (SELECT max(v) FROM t)"})
-    void soMayTheRerunOfALineThatReadsItsOwnTable(String source) throws Exception {
+    void theRerunOfALineMayReadItsOwnTable(String source) throws Exception {
         night.run(TABLES + APPEND).succeeded();
         String lines = TABLES + APPEND + "INSERT INTO t SELECT v, day + 1 FROM " + source + ";\n";
         Path obstacle = Files.createFile(night.work().path("t/day=3"));

@@ -1,5 +1,6 @@
 package io.evenjoin.cli.batch;
 
+import org.apache.commons.lang3.Validate;
 import static io.evenjoin.cli.batch.Night.all;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,13 +9,12 @@ import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.apache.commons.lang3.Validate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A batch's statements read CSV and JSON with the checks of {@code join}. */
+/** A batch's statements read a path as {@code join} does. Spark reads a table that lists its columns. */
 class StatementInputsTest {
     @TempDir
     private Path folder;
@@ -36,7 +36,7 @@ class StatementInputsTest {
                 INSERT OVERWRITE DIRECTORY 'DIR/4' USING parquet SELECT count(k) n FROM c;
                 """);
 
-        assertThat(all(run, "error")).startsWith("MALFORMED_INPUT MALFORMED_INPUT MALFORMED_INPUT");
+        assertThat(all(run, "error")).startsWith("CORRUPT_INPUT CORRUPT_INPUT MALFORMED_INPUT");
         assertThat(run.err()).contains("value.csv", "ragged.csv", "cut.json");
         assertThat(night.rows("FROM 'DIR/4/*.parquet'")).isEqualTo("1");
     }
@@ -66,7 +66,7 @@ class StatementInputsTest {
     @Test
     void whatJoinRefusesFailsOnlyItsOwnStatement() throws Exception {
         Night night = Night.in(folder);
-        save("figures.csv", "9\n10\n");
+        save("figures.csv", "9 kg\n10 kg\n");
         save("figures.json", "{\"v\": \"9\"}\n{\"v\": 10}\n");
         save("price.csv", "10.555\n");
         save("quotes.tsv", "1\t\"a\n2\tb\n3\tc\"\n");
@@ -75,9 +75,8 @@ class StatementInputsTest {
         save("swapped/b.csv", "y,x\n2,1\n");
         Files.createSymbolicLink(folder.resolve("left/more.parquet"), folder.resolve("gone"));
         Run run = night.run("""
-                CREATE TABLE figures USING csv LOCATION 'DIR/figures.csv';
-                CREATE TABLE price (p DECIMAL(9, 2)) USING csv LOCATION 'DIR/price.csv';
-                CREATE TABLE swapped (x INT, y INT) USING csv OPTIONS (header true, timeZone 'UTC') LOCATION 'DIR/swapped';
+                CREATE TEMPORARY VIEW figures AS SELECT * FROM csv.`DIR/figures.csv`;
+                CREATE TEMPORARY VIEW price USING csv OPTIONS (path 'DIR/price.csv', schema 'p DECIMAL(9, 2)');
                 CREATE TEMPORARY VIEW quotes USING csv OPTIONS (path 'DIR/quotes.tsv', sep '\\t');
                 CREATE TEMPORARY VIEW mixed USING json OPTIONS (path 'DIR/figures.json');
                 INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT max(_c0) v FROM csv.`DIR/figures.csv`;
@@ -86,25 +85,26 @@ class StatementInputsTest {
                 INSERT OVERWRITE DIRECTORY 'DIR/4' USING parquet SELECT * FROM price;
                 INSERT OVERWRITE DIRECTORY 'DIR/5' USING parquet SELECT * FROM quotes;
                 INSERT OVERWRITE DIRECTORY 'DIR/6' USING parquet SELECT * FROM json.`DIR/two.json`;
-                INSERT OVERWRITE DIRECTORY 'DIR/7' USING parquet SELECT * FROM swapped;
+                INSERT OVERWRITE DIRECTORY 'DIR/7' USING parquet SELECT * FROM csv.`DIR/swapped` WITH (header = true);
                 INSERT OVERWRITE DIRECTORY 'DIR/8' USING parquet SELECT * FROM parquet.`DIR/left`;
                 """);
         assertThat(all(run, "error"))
                 .isEqualTo("UNREADABLE_COLUMN ".repeat(3) + "MALFORMED_INPUT ".repeat(4) + "MISSING_INPUT");
-        assertThat(run.err()).contains("'10.555' in the column 'p'").doesNotContain("--option");
+        assertThat(run.err()).contains("'10.555' in the column 'p'", "give the option quote=");
     }
 
     @Test
     void ordinaryTablesAreRead() throws Exception {
         Night night = Night.in(folder);
-        save("t.csv", "k,price,name\n9,1.5,\"a \"\"b\"\", c\"\n10,2.250,\"\"\n");
+        save("t.csv", "k,price,name\n9,1.500,\"a \"\"b\"\", c\"\n10,2.250,\"\"\n");
         save("days/day=1/t.csv", "x,ragged\n");
         save("days/day=2/t.csv", "7\n");
         save("own.json", "{\"k\": 1, \"_corrupt_record\": \"kept\"}\n");
         save("bad.json", "{\"k\": 1}\nbad\n");
         night.run(Night.TABLES + """
                 CREATE TEMPORARY VIEW t USING csv OPTIONS (path 'DIR/t.csv', header true);
-                CREATE TEMPORARY VIEW codes (code STRING, p STRING, n STRING) USING csv OPTIONS (path 'DIR/t.csv', header true);
+                CREATE TEMPORARY VIEW codes (code STRING, p STRING, n STRING) USING csv
+                  OPTIONS (path 'DIR/t.csv', header true, enforceSchema true, escape '"');
                 CREATE TABLE days (v INT, day INT) USING csv PARTITIONED BY (day) LOCATION 'DIR/days';
                 CREATE TABLE bad (k INT, _corrupt_record STRING) USING json LOCATION 'DIR/bad.json';
                 INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT sum(price) p, count(name) n, max(int(k)) k FROM t WHERE k > 1;
@@ -113,52 +113,96 @@ class StatementInputsTest {
                 INSERT OVERWRITE DIRECTORY 'DIR/4' USING parquet
                 SELECT k, _corrupt_record FROM json.`DIR/own.json` UNION ALL SELECT 2, _corrupt_record FROM bad WHERE k IS NULL;
                 """).succeeded();
-        assertThat(night.rows("FROM 'DIR/1/*.parquet'")).isEqualTo("3.75 1 10");
+        assertThat(night.rows("FROM 'DIR/1/*.parquet'")).isEqualTo("3.750 2 10");
         assertThat(night.rows("FROM 'DIR/2/*.parquet'")).isEqualTo("a \"b\", c 18");
         assertThat(night.rows("FROM 'DIR/3/*.parquet'")).isEqualTo("9 7");
         assertThat(night.rows("FROM 'DIR/4/*.parquet'")).isEqualTo("1 kept, 2 bad");
     }
 
-    @Test
-    void sparksOptionsDoNotTurnTheChecksOff() throws Exception {
-        Night night = Night.in(folder);
-        save("t/day=1/t.csv", "9,007\n10,7\n");
-        save("t.json", "{\"s\": {\"n\": 9}}\n");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            TEMPORARY VIEW t USING csv OPTIONS (path 'DIR/t.csv', comment '%') | lists its columns is read by Spark
+            TABLE t USING csv OPTIONS (inferSchema true) LOCATION 'DIR/t.csv'  | must list its columns""")
+    void sparkGuessesNoTypesOfText(String declaration, String remedy) throws Exception {
+        save("t.csv", "9\n10\n");
 
-        Run run = night.run("""
-                CREATE TEMPORARY VIEW a USING csv OPTIONS (path 'DIR/t', mode 'FAILFAST');
-                CREATE TEMPORARY VIEW b USING csv OPTIONS (path 'DIR/t', ignoreLeadingWhiteSpace true);
-                CREATE TABLE c USING csv OPTIONS (inferSchema true) LOCATION 'DIR/t';
-                CREATE TEMPORARY VIEW d USING json OPTIONS (path 'DIR/t.json', primitivesAsString true);
-                INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT max(_c0) v FROM a WHERE day = 1;
-                INSERT OVERWRITE DIRECTORY 'DIR/2' USING parquet SELECT max(_c0) v FROM b;
-                INSERT OVERWRITE DIRECTORY 'DIR/3' USING parquet SELECT x._c0 FROM c x JOIN c y USING (_c1) WHERE x.day = 1;
-                INSERT OVERWRITE DIRECTORY 'DIR/4' USING parquet SELECT max(s.n) v FROM d;
+        Night.in(folder)
+                .run("CREATE " + declaration + ";\nINSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT * FROM t;")
+                .failed(2, "BAD_OPTION", remedy);
+    }
+
+    @Test
+    void aTableThatListsItsColumnsMustMatchEachHeader() throws Exception {
+        save("t/a.csv", "x,y\n1,2\n");
+        save("t/b.csv", "y,x\n2,1\n");
+
+        Run run = Night.in(folder).run("""
+                CREATE TABLE t (x INT, y INT) USING csv OPTIONS (header true) LOCATION 'DIR/t';
+                INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT x FROM t;
                 """);
 
-        assertThat(all(run, "error"))
-                .isEqualTo("UNREADABLE_COLUMN UNREADABLE_COLUMN MALFORMED_INPUT UNREADABLE_COLUMN");
+        assertThat(all(run, "error")).isEqualTo("CORRUPT_INPUT");
+        assertThat(run.err()).contains("b.csv");
+    }
+
+    @Test
+    void aPathMayBeAPatternOrComputed() throws Exception {
+        Night night = Night.in(folder);
+        save("t/day=1/code=007/a.csv", "1.1\n");
+        save("t/day=2/code=7/b.csv", "1.10\n");
+        save("other.json", "{\"v\": \"9\"}\n");
+
+        night.run("""
+                INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT * FROM csv.`DIR/t/day=*`;
+                INSERT OVERWRITE DIRECTORY 'DIR/2' USING parquet SELECT * FROM IDENTIFIER('csv.' || '`DIR/t/*/*/*.csv`');
+                INSERT OVERWRITE DIRECTORY 'DIR/3' USING parquet SELECT * FROM csv.`DIR/t/day=2` WITH (basePath = 'DIR/t');
+                INSERT OVERWRITE DIRECTORY 'DIR/4' USING parquet SELECT * FROM json.`DIR/other.json`;
+                """).succeeded();
+
+        assertThat(night.rows("FROM 'DIR/1/*.parquet' ORDER BY 1")).isEqualTo("1.1 007, 1.10 7");
+        assertThat(night.rows("SELECT count(DISTINCT _c0), typeof(min(_c0)) FROM 'DIR/2/*.parquet'"))
+                .isEqualTo("2 VARCHAR");
+        assertThat(night.rows("FROM 'DIR/3/*.parquet'")).isEqualTo("1.10 2 7");
+        assertThat(
+                        night.rows(
+                                "SELECT count(*) FROM parquet_kv_metadata('DIR/4/*.parquet') WHERE decode(value) LIKE '%inferredText%'"))
+                .isEqualTo("0");
+    }
+
+    @Test
+    void aPathIsReadAgainOnceAnEarlierLineHasChangedIt() throws Exception {
+        Night night = Night.in(folder);
+        save("t/t.json", "{\"v\": 1}\n");
+
+        night.run("""
+                INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT * FROM json.`DIR/t`;
+                INSERT OVERWRITE DIRECTORY 'DIR/t' USING json SELECT 2.5 v, 'a' w;
+                INSERT OVERWRITE DIRECTORY 'DIR/2' USING parquet SELECT * FROM json.`DIR/t`;
+                """).succeeded();
+
+        assertThat(night.rows("FROM 'DIR/1/*.parquet'")).isEqualTo("1");
+        assertThat(night.rows("FROM 'DIR/2/*.parquet'")).isEqualTo("2.5 a");
     }
 
     @Test
     void aNumberMayHaveAnExponent() throws Exception {
-        save("t.csv", "1e6\n2.5\n");
+        save("t.csv", "1e+6\n2.5\n");
 
-        assertThat(outcome("inferSchema true", "bigint(max(_c0))")).isEqualTo("committed 1000000");
+        assertThat(outcome("csv", "bigint(max(_c0))")).isEqualTo("committed 1000000");
     }
 
     @Test
     void isoDaysAreComparedWithAComputedConstant() throws Exception {
-        save("t.csv", "2027-01-04\n2027-01-05\n");
+        save("t.json", "{\"_c0\": \"2027-01-04\"}\n{\"_c0\": \"2027-01-05\"}\n");
         String filter = "count_if(_c0 >= date_format(date_sub(DATE '2027-01-06', 1), '%s'))";
 
-        assertThat(outcome("header false", filter.formatted("yyyy-MM-dd"))).isEqualTo("committed 1");
-        assertThat(outcome("header false", filter.formatted("yyyy-M-d"))).isEqualTo("refused");
+        assertThat(outcome("json", filter.formatted("yyyy-MM-dd"))).isEqualTo("committed 1");
+        assertThat(outcome("json", filter.formatted("yyyy-M-d"))).isEqualTo("refused");
     }
 
     @Test
     void andWithOneThatOnlyTheOptimizerComputes() throws Exception {
-        save("t.csv", "2001-01-04\n2001-01-05\n");
+        save("t.json", "{\"_c0\": \"2001-01-04\"}\n{\"_c0\": \"2001-01-05\"}\n");
         String counts = """
                 concat(count_if(_c0 >= left('2001-01-05 03:00', 10)),
                   count_if(_c0 >= date_format(to_date('20010105', 'yyyyMMdd'), 'yyyy-MM-dd')),
@@ -166,48 +210,43 @@ class StatementInputsTest {
                   count_if(_c0 >= nullif(lpad('001-01-05', 10, '2'), '')),
                   count_if(_c0 >= (SELECT '2001-01-05')))""";
 
-        assertThat(outcome("header false", counts)).isEqualTo("committed 11211");
-        assertThat(outcome("header false", "count_if(_c0 >= left('2001-1-5 03:00', 8))"))
+        assertThat(outcome("json", counts)).isEqualTo("committed 11211");
+        assertThat(outcome("json", "count_if(_c0 >= left('2001-1-5 03:00', 8))"))
                 .isEqualTo("refused");
-        assertThat(outcome("header false", "count_if(_c0 >= (SELECT '2001-1-5' FROM t LIMIT 1))"))
+        assertThat(outcome("json", "count_if(_c0 >= (SELECT '2001-1-5' FROM t LIMIT 1))"))
                 .isEqualTo("refused");
     }
 
     @Test
     @KnownBug(value = "days-against-computed-constants", symptom = "refused")
     void aDayMayBeAddedToAnIsoTime() throws Exception {
-        save("t.csv", "2027-01-04T10:00:00\n");
-        Validate.validState(outcome("header false", "day(add_months(_c0, 1))").equals("committed 4"));
+        save("t.json", "{\"_c0\": \"2027-01-04T10:00:00\"}\n");
+        Validate.validState(outcome("json", "day(add_months(_c0, 1))").equals("committed 4"));
 
-        assertThat(outcome("header false", "day(date_add(_c0, 1))")).isEqualTo("committed 5");
+        assertThat(outcome("json", "day(date_add(_c0, 1))")).isEqualTo("committed 5");
     }
 
     @Test
-    @KnownBug(value = "versions-and-widths", symptom = "committed 1")
-    void sparksInferenceKeepsTwoVersionsApart() throws Exception {
+    void twoVersionsAreKeptApart() throws Exception {
         save("t.csv", "1.1\n1.10\n");
 
-        assertThat(outcome("inferSchema true", "count(DISTINCT _c0)")).isIn("committed 2", "refused");
+        assertThat(outcome("csv", "count(DISTINCT _c0)")).isEqualTo("committed 2");
     }
 
     @Test
-    @KnownBug(value = "versions-and-widths", symptom = "committed 12000.0 4915112345")
-    void andKeepsCodesAsTheyAre() throws Exception {
+    void codesAreKeptAsTheyAre() throws Exception {
         save("t.csv", "12E3,+4915112345\n");
 
-        assertThat(outcome("inferSchema true", "concat_ws(' ', string(_c0), string(_c1))"))
-                .isIn("committed 12E3 +4915112345", "refused");
+        assertThat(outcome("csv", "concat_ws(' ', string(_c0), string(_c1))")).isEqualTo("committed 12E3 +4915112345");
     }
 
     @Test
-    @KnownBug(value = "versions-and-widths", symptom = "committed 9")
     void digitsThatHaveLostTheirWidthAreNotOrderedAsText() throws Exception {
         save("t.csv", "09\n10\n");
 
-        assertThat(outcome("header false", "max(trim(LEADING '0' FROM _c0))")).isIn("committed 10", "refused");
+        assertThat(outcome("csv", "max(trim(LEADING '0' FROM _c0))")).isEqualTo("refused");
     }
 
-    /** The optimizer gives the tables of such a write an option of its own. */
     @Test
     void aJoinThatEvenjoinWritesIsCheckedToo() throws Exception {
         Night night = Night.in(folder);
@@ -218,12 +257,12 @@ class StatementInputsTest {
         save("titles/day=2/t.csv", "x,ragged,row\n");
 
         Run run = night.run(Night.TABLES + """
-                CREATE TEMPORARY VIEW a (k INT, x INT, y INT) USING csv OPTIONS (path 'DIR/swapped', header true);
-                CREATE TEMPORARY VIEW b (k INT, p DECIMAL(9, 2)) USING json OPTIONS (path 'DIR/price.json');
-                CREATE TEMPORARY VIEW c (k INT, title STRING) USING csv OPTIONS (path 'DIR/titles');
+                CREATE TEMPORARY VIEW a USING csv OPTIONS (path 'DIR/swapped', header true);
+                CREATE TEMPORARY VIEW b USING json OPTIONS (path 'DIR/price.json', schema 'p DECIMAL(9, 2)');
+                CREATE TEMPORARY VIEW c USING csv OPTIONS (path 'DIR/titles/day=1', schema 'k INT, title STRING');
                 INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT /*+ EVENJOIN */ x, w FROM a JOIN r USING (k);
                 INSERT OVERWRITE DIRECTORY 'DIR/2' USING parquet SELECT /*+ EVENJOIN */ p, w FROM b JOIN r USING (k);
-                INSERT OVERWRITE DIRECTORY 'DIR/3' USING parquet SELECT /*+ EVENJOIN */ title FROM c JOIN r USING (k) WHERE day = 1;
+                INSERT OVERWRITE DIRECTORY 'DIR/3' USING parquet SELECT /*+ EVENJOIN */ title FROM c JOIN r USING (k);
                 """);
 
         assertThat(all(run, "error")).startsWith("MALFORMED_INPUT MALFORMED_INPUT");
@@ -231,7 +270,7 @@ class StatementInputsTest {
     }
 
     @Test
-    void onlyATablesOwnFilesAndItsUsedColumnsCount() throws Exception {
+    void onlyTheFilesThatAViewSelectsCount() throws Exception {
         Night night = Night.in(folder);
         save("t/d=1/a.csv", "1,-122.419416\n");
         save("t/d=1/b.csv", "1,20240101,old\n1,20240301,new\n");
@@ -260,17 +299,24 @@ class StatementInputsTest {
         assertThat(night.rows("FROM 'DIR/out/*.parquet'")).isEqualTo("8");
     }
 
-    @Test
-    @KnownBug("batch-reads-through-spark")
-    void aTableWithAnOptionOfSparksOwnIsCheckedToo() throws Exception {
+    @ParameterizedTest
+    @KnownBug(value = "tables-that-spark-reads", symptom = "misread")
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            (v DECIMAL(9, 2)) USING csv                    | t/t.csv             | 10.555            | v = 10.555
+            (v INT) USING json                             | t/t.json            | {"v": 1} {"v": 2} | v = 2
+            (v INT, k STRING) USING csv PARTITIONED BY (k) | t/k=K%C3%B6ln/t.csv | 1                 | k = 'Köln'""")
+    void aTableOfTheCatalogIsReadAsAPathIs(String table, String file, String content, String test) throws Exception {
         Night night = Night.in(folder);
-        save("t.csv", "% one, two\n9\n10\n");
+        save(file, content + "\n");
+
         Run run = night.run("""
-                CREATE TEMPORARY VIEW t USING csv OPTIONS (path 'DIR/t.csv', comment '%');
-                INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT max(_c0) v FROM t;
-                """);
+                CREATE TABLE t %s LOCATION 'DIR/t';
+                INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT count_if(%s) n FROM t;
+                """.formatted(table, test));
+
         assertThat(run.exitCode() == 0 ? night.rows("FROM 'DIR/out/*.parquet'") : "refused")
-                .isNotEqualTo("9");
+                .as("misread")
+                .isIn("1", "refused");
     }
 
     @Test
@@ -304,7 +350,6 @@ class StatementInputsTest {
     }
 
     @ParameterizedTest
-    @KnownBug(value = "folders-in-statements", symptom = "misread")
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             k=Rome/1 | 1         | k=K%C3%B6ln/1 | 2                    | count_if(k = 'Köln')
             k=1234/1 | 1         | k=01234/1     | 2                    | count(DISTINCT k) - 1
@@ -318,16 +363,16 @@ class StatementInputsTest {
         Run run = night.run(
                 "INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT %s n FROM parquet.`DIR/t`;".formatted(one));
 
-        String found = run.exitCode() == 0 ? night.rows("FROM 'DIR/out/*.parquet'") : "refused";
-        assertThat(found).as("misread").isIn("1", "refused");
+        run.succeeded();
+        assertThat(night.rows("FROM 'DIR/out/*.parquet'")).isEqualTo("1");
     }
 
-    private String outcome(String option, String value) throws Exception {
+    private String outcome(String format, String value) throws Exception {
         Night night = Night.in(folder);
         Run run = night.runWithoutCheckpoint("""
-                CREATE TEMPORARY VIEW t USING csv OPTIONS (path 'DIR/t.csv', %s);
+                CREATE TEMPORARY VIEW t USING %s OPTIONS (path 'DIR/t.%<s');
                 INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT %s v FROM t;
-                """.formatted(option, value));
+                """.formatted(format, value));
         return run.exitCode() == 0 ? "committed " + night.rows("FROM 'DIR/out/*.parquet'") : "refused";
     }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.cli.Main;
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
-import io.evenjoin.core.KnownBug;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -14,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.io.output.BrokenOutputStream;
-import org.apache.commons.lang3.Validate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -125,12 +123,20 @@ class SqlCommandTest {
     }
 
     @Test
-    @KnownBug(value = "paths-in-sql", symptom = "answered")
     void aCutRecordInAPathFailsTheQuery() throws Exception {
         Path file = Files.writeString(work.path("cut.json"), "{\"k\": 1}\n{\"k\": 2");
-        Validate.validState(sql("SELECT k FROM t", "--table=t=" + file).out().contains("MALFORMED_INPUT"));
 
         assertThat(sql("SELECT k FROM json.`%s`".formatted(file)).out()).contains("MALFORMED_INPUT");
+    }
+
+    @Test
+    void aPathKeepsItsFirstLineAndGetsTheTypesOfAJoin() throws Exception {
+        Path file = Files.writeString(work.path("t.csv"), "9,9 kg\n10,10 kg\n");
+
+        assertThat(sql("SELECT min(_c0) n, max(_c0) m FROM csv.`%s`".formatted(file))
+                        .out())
+                .startsWith("n,m\n9,10\n{");
+        sql("SELECT max(_c1) FROM csv.`%s`".formatted(file)).failed(2, "UNREADABLE_COLUMN", "CAST");
     }
 
     /** Most of Spark's writes are not atomic, and none may be repeated after a failure as a query is. */

@@ -101,6 +101,7 @@ class FailingStoreTest extends InputFixture {
         "parquet, connection closed, JOB_FAILED",
         "parquet, may not decrypt, MISSING_INPUT",
         "orc, slow down, JOB_FAILED",
+        "orc, connection closed, JOB_FAILED",
         "csv, connection closed, JOB_FAILED",
         "json, slow down, JOB_FAILED",
         "json, may not decrypt, MISSING_INPUT"
@@ -116,7 +117,7 @@ class FailingStoreTest extends InputFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"parquet", "csv", "json"})
+    @ValueSource(strings = {"parquet", "orc", "csv", "json"})
     void oneLostConnectionDoesNotFailTheOpening(String format) throws IOException {
         write(format);
 
@@ -133,7 +134,8 @@ class FailingStoreTest extends InputFixture {
     private static void assertFails(ThrowingCallable reading, ErrorCode code) {
         assertThatThrownBy(reading).satisfies(thrown -> {
             EvenJoinException error = JobFailures.of(thrown);
-            assertThat(error.problem()).contains(trouble);
+            // A positioned read of Hadoop's replaces the client's EOFException with its own.
+            assertThat(error.problem()).containsAnyOf(trouble, "EOFException");
             assertThat(error.code()).isEqualTo(code);
         });
     }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
+import org.apache.hadoop.fs.Path;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
@@ -165,7 +166,7 @@ public record TablePartition(List<Value> values, Optional<Integer> schemaId) {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (AvroRuntimeException malformed) {
-            if (StoreFailure.isBehind(malformed)) {
+            if (StoreFailure.isBehind(malformed, new Path(table.location()).toUri())) {
                 throw malformed;
             }
             throw new EvenJoinException(

@@ -18,6 +18,7 @@ import java.time.DateTimeException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.parquet.crypto.KeyAccessDeniedException;
 import org.apache.parquet.crypto.ParquetCryptoRuntimeException;
@@ -123,7 +124,7 @@ public final class JobFailures {
                     failure);
         }
         if (pointsAtMachines(failure)
-                || StoreFailure.isBehind(failure)
+                || StoreFailure.isBehind(failure, new Path(file).toUri())
                 || has(failure, ClosedChannelException.class)
                 || has(failure, VirtualMachineError.class)) {
             return ofUnexpected(failure);

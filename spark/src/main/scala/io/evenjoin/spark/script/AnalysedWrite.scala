@@ -1,6 +1,5 @@
 package io.evenjoin.spark.script
 
-import io.evenjoin.spark.guard.ReadWholeCommits
 import io.evenjoin.spark.script.Statement.CreateAs
 import io.evenjoin.spark.shim.SinceSpark40.ClassicSession
 import io.evenjoin.spark.write.FixedTime
@@ -46,13 +45,6 @@ private final class AnalysedWrite(spark: ClassicSession, statement: Statement) {
   }
 
   val folder: Path = qualified(write.outputPath)
-
-  /** The same write, once the CSV and JSON files that it reads have passed their checks. That reads them all. */
-  def surveyed(): InsertIntoHadoopFsRelationCommand = if (!StrictReads.concerns(write)) write else {
-    def optimized() = ReadWholeCommits.planningAhead(spark.sessionState.executePlan(write, CommandExecutionMode.SKIP).optimizedPlan)
-    val strict = new StrictReads(statement.script.textReader, statement.columns, () => optimized())
-    analysed(strict(write)).asInstanceOf[InsertIntoHadoopFsRelationCommand]
-  }
 
   /** What it reads and writes. A source that is not known may read anything. */
   def footprint: Footprint = {

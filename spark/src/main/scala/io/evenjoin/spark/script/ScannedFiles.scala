@@ -3,18 +3,14 @@ package io.evenjoin.spark.script
 import io.evenjoin.storage.table.{LocalListing, TableFiles, TableLogs}
 import org.apache.hadoop.fs.{FileStatus, GlobFilter}
 import org.apache.spark.sql.catalyst.expressions.{AttributeSet, Expression, PredicateHelper, SubqueryExpression}
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, LocalRelation, LogicalPlan, Project, View}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LocalRelation, LogicalPlan, View}
 import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.execution.datasources.{CatalogFileIndex, HadoopFsRelation, InMemoryFileIndex, LogicalRelation}
 import scala.jdk.CollectionConverters._
 
-/** The files and columns that an optimized plan reads. */
+/** The checks of the files that a plan reads. */
 object ScannedFiles extends PredicateHelper {
-  private final case class Scan(table: LogicalRelation, relation: HadoopFsRelation, conditions: Seq[Expression], used: AttributeSet) {
-    /** The optimizer changes a table's columns and its index, and our rules add options of their own. Nothing changes this. */
-    def source: Any =
-      (table.catalogTable.map(_.identifier), relation.fileFormat.toString, relation.options.toSeq.filterNot(_._1.startsWith("evenjoin.")).toSet)
-
+  private final case class Scan(table: LogicalRelation, relation: HadoopFsRelation, conditions: Seq[Expression]) {
     def files: Seq[FileStatus] = {
       val columns = table.output.filter(column => relation.partitionSchema.fieldNames.contains(column.name))
       val filters = conditions.filter(each => each.deterministic && each.references.nonEmpty && !SubqueryExpression.hasSubquery(each))
@@ -24,11 +20,6 @@ object ScannedFiles extends PredicateHelper {
       relation.location.listFiles(filters, Nil).flatMap(_.files).map(_.fileStatus)
     }
   }
-
-  def of(table: LogicalRelation, plan: LogicalPlan): Seq[FileStatus] = scansOf(table, plan).flatMap(_.files).filter(_.getLen > 0).distinct
-
-  def columnsOf(table: LogicalRelation, plan: LogicalPlan): Set[String] =
-    scansOf(table, plan).flatMap(scan => scan.table.output.filter((scan.used ++ AttributeSet(scan.conditions)).contains)).map(_.name).toSet
 
   /** Throws if a local table has a link that leads nowhere. Until a statement's turn, an earlier line may still write its target. */
   def requireNoDanglingLink(plan: LogicalPlan): Unit =
@@ -57,18 +48,10 @@ object ScannedFiles extends PredicateHelper {
     case _ =>
   }
 
-  private def scansOf(table: LogicalRelation, plan: LogicalPlan): Seq[Scan] = scans(plan).filter(_.source == scans(table).head.source)
-
-  private def isScan(plan: LogicalPlan): Boolean = plan match {
-    case filter: Filter => filter.child.isInstanceOf[LogicalRelation] && filter.subqueries.isEmpty
-    case _ => plan.isInstanceOf[LogicalRelation]
-  }
-
   private def scans(plan: LogicalPlan): Seq[Scan] = plan.subqueries.flatMap(scans) ++ (plan match {
-    case project: Project if isScan(project.child) => scans(project.child).map(_.copy(used = project.references))
     case filter: Filter if filter.child.isInstanceOf[LogicalRelation] =>
       scans(filter.child).map(_.copy(conditions = splitConjunctivePredicates(filter.condition)))
-    case table: LogicalRelation => Seq(table.relation).collect { case files: HadoopFsRelation => Scan(table, files, Nil, table.outputSet) }
+    case table: LogicalRelation => Seq(table.relation).collect { case files: HadoopFsRelation => Scan(table, files, Nil) }
     case _ => plan.children.flatMap(scans)
   })
 }

@@ -8,13 +8,14 @@ import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
 import io.evenjoin.spark.write.FixedTime
 import io.evenjoin.storage.commit.MissingFiles
 import java.util.{Locale, Optional}
-import java.util.function.Function
+import java.util.function.{Consumer, Function}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.{AnalysisException, SparkSession}
 import org.apache.spark.sql.catalyst.TableIdentifier
 import org.apache.spark.sql.catalyst.analysis.{LocalTempView, UnresolvedIdentifier, UnresolvedRelation, UnresolvedTable}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.util.quoteIdentifier
+import org.apache.spark.sql.execution.QueryExecution
 import org.apache.spark.sql.execution.command.{CreateViewCommand, SetCommand}
 import org.apache.spark.sql.execution.datasources.CreateTempViewUsing
 import org.apache.spark.sql.internal.VariableSubstitution
@@ -27,12 +28,13 @@ import scala.jdk.OptionConverters._
  * a session of its own, which first repeats the settings before it, and the temporary views that it uses.
  *
  * @param resultSettings gives those of a session's settings that may change rows
+ * @param checkReads throws if a statement uses a column in a way that its reader cannot vouch for
  */
 final class Script(
     base: SparkSession,
     private[script] val checkpoint: Checkpoint,
     resultSettings: Function[SparkSession, String],
-    private[script] val textReader: TextReader) {
+    private[script] val checkReads: Consumer[QueryExecution]) {
   private[script] val hasInMemoryCatalog = base.conf.get("spark.sql.catalogImplementation") == "in-memory"
 
   private val spark = newSession(Nil)
@@ -47,9 +49,6 @@ final class Script(
   private val otherJobs = mutable.Buffer.empty[Footprint]
   private val declarations = new Declarations(spark, checkpoint)
 
-  private val tablesWithoutColumns = mutable.Set.empty[String]
-  private val viewsWithColumns = mutable.Set.empty[(Option[String], Set[String])]
-
   /** Notes that the batch's next line is a job that is no statement. */
   def addOtherJob(footprint: Footprint): Unit = otherJobs += footprint
 
@@ -60,10 +59,7 @@ final class Script(
   def add(text: String): Optional[Statement] = Script.explainingMistakes(spark.withActive {
     val found = spark.sessionState.sqlParser.parsePlan(text) match {
       case view: CreateViewCommand if view.viewType == LocalTempView => addView(text, view.name.table, Some(view.plan), None)
-      case view: CreateTempViewUsing if !view.global =>
-        val path = Script.pathIn(view.options.toSeq)
-        viewsWithColumns ++= view.userSpecifiedSchema.map(columns => path -> columns.fieldNames.toSet)
-        addView(text, view.tableIdent.table, None, path)
+      case view: CreateTempViewUsing if !view.global => addView(text, view.tableIdent.table, None, Script.pathIn(view.options.toSeq))
       case setting if setting.nodeName.matches("(Set|Reset|SetNamespace)Command|SetCatalogAndNamespace") => addSetting(text)
       case query: UnresolvedWith => Some(statement(text, query.child, query))
       case other => Some(statement(text, other, other))
@@ -141,7 +137,7 @@ final class Script(
     for (text <- preamble) {
       try Script.define(session, text)
       catch {
-        case failure: AnalysisException if hasSpareViews && !session.sessionState.conf.storeAnalyzedPlanForView =>
+        case failure @ (_: AnalysisException | _: EvenJoinException) if hasSpareViews && !session.sessionState.conf.storeAnalyzedPlanForView =>
           session.withActive(session.sessionState.sqlParser.parsePlan(text)) match {
             case view: CreateViewCommand => Script.defineBrokenView(session, view.name.table)
             case view: CreateTempViewUsing => Script.defineBrokenView(session, view.tableIdent.table)
@@ -218,9 +214,8 @@ final class Script(
       val views = used.views.toSeq.sorted.map(viewTexts)
       val meaning = Seq(database, settingsOf(spark)) ++ views ++ paths
       val target = folder.orElse(table.flatMap(names.folders(_).headOption))
-      val columns = DeclaredColumns(tablesWithoutColumns.toSet, viewsWithColumns.toSet)
       new Statement(
-        this, withTime(text), s"$hash-${1 + copiesOf(hash)}", meaning, database +: views, preamble, columns, kind, table, target, footprint, deletions)
+        this, withTime(text), s"$hash-${1 + copiesOf(hash)}", meaning, database +: views, preamble, kind, table, target, footprint, deletions)
     }
     val nothing = Names.Used(Nil, Set.empty)
     command match {
@@ -232,12 +227,11 @@ final class Script(
         }
         make(Insert, Some(write.table), None, names.usedBy(whole), partition, appends = !write.overwrite)
       case create: CreateTableAsSelect =>
-        tablesWithoutColumns -= Names.placeOf(tableOf(create.name))
         val folder = names.addTable(tableOf(create.name), Script.locationOf(create.tableSpec), None)
         make(CreateAs, Some(create.name), Some(folder), names.usedBy(create.query))
       case create: CreateTable =>
         val location = Script.locationOf(create.tableSpec)
-        tablesWithoutColumns(Names.placeOf(tableOf(create.name))) = create.tableSchema.isEmpty
+        if (create.tableSchema.isEmpty && create.tableSpec.provider.exists(_.matches("(?i)csv|json"))) throw Script.withoutColumns
         val folder = names.addTable(tableOf(create.name), location, Some(withVariables(text)))
         make(Create, Some(create.name), Some(folder), nothing.copy(places = location.map(_ => Names.withoutPattern(folder)).toSeq))
       case drop: DropTable => make(Drop, Some(drop.child), None, nothing)
@@ -321,6 +315,11 @@ object Script {
 
   private def pathIn(options: Seq[(String, String)]): Option[String] =
     options.collectFirst { case (key, value) if key.equalsIgnoreCase("path") => value }
+
+  private def withoutColumns = new EvenJoinException(
+    ErrorCode.BAD_QUERY,
+    "A table of CSV or JSON must list its columns, since Spark would guess types that change their values.",
+    "List them, or make it a TEMPORARY VIEW with OPTIONS (path '...'), which is read as join reads it.")
 
   private def refusal(problem: String) = new EvenJoinException(
     ErrorCode.BAD_QUERY,

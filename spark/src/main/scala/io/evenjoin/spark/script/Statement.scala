@@ -28,7 +28,6 @@ final class Statement private[script] (
     private[script] val meaning: Seq[String],
     oldMeaning: Seq[String],
     private[script] val preamble: Seq[String],
-    private[script] val columns: DeclaredColumns,
     private[script] val kind: Statement.Kind,
     private[script] val table: Option[TableIdentifier],
     private[script] val folder: Option[Path],

@@ -37,12 +37,8 @@ final class StatementRun private[script] (statement: Statement) {
 
   analysed.foreach(found => inSession(() => ReadWholeCommits.noteOutput(spark, found.folder)))
 
-  /** A bad record fails the statement in its turn, and keeps no other from starting. */
-  private lazy val surveyed =
-    analysed.filterNot(found => (kind == CreateAs && tableExists) || keepsPartition(found.write)).map(found => Try(found.surveyed()))
-
   /** The write, unless the statement has no query, or finds that it has nothing to write. */
-  private lazy val write = surveyed.map(_.getOrElse(analysed.get.write))
+  private lazy val write = analysed.map(_.write).filterNot(found => (kind == CreateAs && tableExists) || keepsPartition(found))
   private lazy val execution = write.map(spark.sessionState.executePlan(_, CommandExecutionMode.SKIP))
 
   /** What it reads and writes, by its text and by its analysed plan. */
@@ -92,7 +88,7 @@ final class StatementRun private[script] (statement: Statement) {
         requireNoRowsOfOldVersion()
         requireNewFolder()
         requireNoOwnRowsInInput()
-        surveyed.foreach(_.get)
+        execution.foreach(statement.script.checkReads.accept)
         execution.foreach(found => ScannedFiles.requireNoDanglingLink(found.optimizedPlan))
         execution.foreach(found => ScannedFiles.requireNoTableLog(found.optimizedPlan))
         record.keep(baseline)

@@ -1,7 +1,6 @@
 package io.evenjoin.storage.scan;
 
 import io.evenjoin.storage.store.ObjectStores;
-import io.evenjoin.storage.store.StoreFailure;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -77,12 +76,12 @@ public final class ChunkPrefetcher {
                 0);
     }
 
-    /** @throws EOFException only if the file is too short, and not if a connection has ended early */
+    /** @throws EOFException if the file is too short. An object's connection may just have ended early. */
     void read(long position, byte[] target, int offset, int length) throws IOException {
         try {
             readOrFetch(position, target, offset, length);
         } catch (EOFException ended) {
-            throw StoreFailure.isBehind(ended) ? new IOException(ended) : ended;
+            throw file.isObject() ? new IOException(ended) : ended;
         }
     }
 

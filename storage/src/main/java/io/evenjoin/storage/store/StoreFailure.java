@@ -37,11 +37,9 @@ public final class StoreFailure {
     private StoreFailure() {}
 
     /** Whether a read has failed before it got its bytes, which says nothing about the file. */
-    public static boolean isBehind(Throwable failure) {
-        List<Throwable> chain = ExceptionUtils.getThrowableList(failure);
-        return chain.stream().noneMatch(ChecksumException.class::isInstance)
-                && !isBeyondTheEnd(chain.get(chain.size() - 1))
-                && chain.stream().flatMap(StoreFailure::callers).anyMatch(StoreFailure::isClient);
+    public static boolean isBehind(Throwable failure, URI file) {
+        // Hadoop's positioned reads take a connection that ends early for the end of the object.
+        return arisesInAClient(failure) && (ObjectStores.has(file) || !isBeyondTheEnd(failure));
     }
 
     /**
@@ -62,9 +60,9 @@ public final class StoreFailure {
         }
     }
 
-    /** Whether another request might succeed. */
+    /** Whether another request for an object might succeed. */
     public static boolean mayPass(Throwable failure) {
-        return isBehind(failure)
+        return arisesInAClient(failure)
                 && !Thread.currentThread().isInterrupted()
                 && ExceptionUtils.getThrowableList(failure).stream()
                         .noneMatch(cause -> cause instanceof FileNotFoundException
@@ -72,7 +70,14 @@ public final class StoreFailure {
                                 || cause.getClass() == InterruptedIOException.class);
     }
 
-    private static boolean isBeyondTheEnd(Throwable root) {
+    private static boolean arisesInAClient(Throwable failure) {
+        List<Throwable> chain = ExceptionUtils.getThrowableList(failure);
+        return chain.stream().noneMatch(ChecksumException.class::isInstance)
+                && chain.stream().flatMap(StoreFailure::callers).anyMatch(StoreFailure::isClient);
+    }
+
+    private static boolean isBeyondTheEnd(Throwable failure) {
+        Throwable root = ExceptionUtils.getRootCause(failure);
         return root.getClass() == EOFException.class
                 && callers(root).limit(1).anyMatch(name -> name.matches(PLAIN_STREAMS));
     }

@@ -60,7 +60,17 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
                     remedyFor(location, fileSystem, root),
                     missing);
         }
-        List<FileStatus> files = new ArrayList<>(listing.files());
+        return of(fileSystem, root, location, listing.files(), listing);
+    }
+
+    /** Checks and sorts files that were found in another way. */
+    public static TableFiles of(FileSystem fileSystem, Path root, List<FileStatus> found) {
+        return of(fileSystem, root, root.toString(), found, TreeListing.NONE);
+    }
+
+    private static TableFiles of(
+            FileSystem fileSystem, Path root, String location, Collection<FileStatus> found, TreeListing listing) {
+        List<FileStatus> files = new ArrayList<>(found);
         if (files.isEmpty()) {
             throw new EvenJoinException(
                     ErrorCode.MISSING_INPUT,
