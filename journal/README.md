@@ -119,6 +119,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Heartbeats of thousands of executors](heartbeats-at-scale.md): the failed executors are sent only when they change.
 - [Resuming and waves](resuming-and-waves.md): one run over some ranges of keys, recorded without a barrier.
 - [A silent worker, without the plugin](silent-workers.md): the join forgets its own blocks there, and submits the stage again.
+- [Faults of stores](faults-of-stores.md): a busy store is no corrupt file; encryption zones, quotas and erasure coding.
 
 ## Spark SQL and the command line
 

@@ -9,7 +9,9 @@ import io.evenjoin.spark.write.InputFiles;
 import io.evenjoin.spark.write.StagedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Baseline;
+import io.evenjoin.storage.commit.Committed;
 import io.evenjoin.storage.commit.Output;
+import io.evenjoin.storage.store.ErasureCoding;
 import io.evenjoin.storage.version.FileVersion;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,6 +19,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SparkSession;
 
 /** A join that has passed every check that reads no row, and is ready to run. */
@@ -138,6 +141,13 @@ public final class JoinJob {
 
     private JoinSummary run(JoinProgress progress, AtomicReference<StagedJoin> staged) {
         source.validation().accept(progress);
-        return new JoinSummary(write().run(source.planner(), monitor, progress, staged), request.out());
+        Committed committed = write().run(source.planner(), monitor, progress, staged);
+        return new JoinSummary(
+                committed,
+                request.out(),
+                Optional.of(request.out())
+                        .filter(out -> out.startsWith("hdfs:"))
+                        .flatMap(out -> ErasureCoding.warningFor(
+                                new Path(out), source.spark().sessionState().newHadoopConf())));
     }
 }

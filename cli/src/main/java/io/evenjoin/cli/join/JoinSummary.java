@@ -14,22 +14,24 @@ import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.commit.ObjectStoreOutput;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The summary of a committed join, as text and as JSON. */
-public record JoinSummary(Committed committed, String out, Phases phases) {
+public record JoinSummary(Committed committed, String out, Phases phases, Optional<String> warningOfFolder) {
     private static final String NOT_ATOMIC =
             "On an object store a folder's files appear one by one. Readers must wait for _SUCCESS, or use --out-table.";
 
     /** The summary of a job that has just ended. If it found its result, the phases are those of the job that made it. */
-    public JoinSummary(Committed committed, String out) {
+    public JoinSummary(Committed committed, String out, Optional<String> warningOfFolder) {
         this(
                 committed,
                 out,
                 committed.alreadyThere()
                         ? ReportPage.phasesOf(committed.manifest())
-                        : Phases.of(committed.manifest().report().stages(), Instant.now()));
+                        : Phases.of(committed.manifest().report().stages(), Instant.now()),
+                warningOfFolder);
     }
 
     public String sentence() {
@@ -102,7 +104,7 @@ public record JoinSummary(Committed committed, String out, Phases phases) {
     }
 
     private List<String> warnings() {
-        Stream<String> ofStore = Stream.of(NOT_ATOMIC).filter(any -> ObjectStoreOutput.holds(out));
+        Stream<String> ofStore = ObjectStoreOutput.holds(out) ? Stream.of(NOT_ATOMIC) : warningOfFolder.stream();
         return Stream.concat(committed.manifest().report().loadWarning().stream(), ofStore)
                 .toList();
     }

@@ -1,6 +1,5 @@
 package io.evenjoin.cli.batch;
 
-import org.apache.commons.lang3.Validate;
 import static io.evenjoin.cli.batch.Night.all;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.commons.lang3.Validate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

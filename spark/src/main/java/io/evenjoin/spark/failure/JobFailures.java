@@ -32,6 +32,10 @@ public final class JobFailures {
 
     private static final String EVALUATORS =
             "org\\.apache\\.spark\\.(sql\\.(catalyst|errors|execution)|api\\.python|unsafe\\.types)\\..*";
+
+    /** For an erasure-coded file, HDFS's client throws a plain IOException, which names no file. */
+    private static final String MISSING_STRIPES = "\\d+ missing blocks, the stripe is.*";
+
     private static final String LOST_EXECUTOR = "ExecutorLostFailure";
     private static final String MORE_MEMORY = "Give it more memory, as in EVENJOIN_HEAP=8g.";
 
@@ -124,6 +128,7 @@ public final class JobFailures {
                     failure);
         }
         if (pointsAtMachines(failure)
+                || unreachableInput(failure).isPresent()
                 || StoreFailure.isBehind(failure, new Path(file).toUri())
                 || has(failure, ClosedChannelException.class)
                 || has(failure, VirtualMachineError.class)) {
@@ -154,11 +159,14 @@ public final class JobFailures {
 
     public static Optional<EvenJoinException> unreachableInput(Throwable failure) {
         return chain(failure)
-                .filter(BlockMissingException.class::isInstance)
+                .flatMap(cause -> cause instanceof BlockMissingException missing
+                        ? Stream.of(missing.getFile())
+                        : Stream.of("an erasure-coded input")
+                                .filter(any -> gist(cause).matches(MISSING_STRIPES)))
                 .findFirst()
-                .map(missing -> new EvenJoinException(
+                .map(file -> new EvenJoinException(
                         ErrorCode.TOO_FEW_MACHINES,
-                        "No copy of some part of " + ((BlockMissingException) missing).getFile() + " can be reached.",
+                        "No copy of some part of " + file + " can be reached.",
                         "Bring back the data nodes that hold it, and run the same command again.",
                         failure));
     }

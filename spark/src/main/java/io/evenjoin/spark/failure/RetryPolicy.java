@@ -46,6 +46,7 @@ import org.slf4j.LoggerFactory;
  *   auxiliary job keeps      JOB_FAILED, COUNTS_DISAGREE    3 attempts on a cluster; more within the input
  *   its finished tasks)                                     timeout, if the error came from the network or HDFS
  *                            DISK_FULL                      on a cluster 2 attempts, and one for each lost worker
+ *                            a quota of HDFS                once more, with the smallest blocks; see needsSmallBlocks
  *
  *   a command's start, and   a call to the driver itself    10 attempts
  *   its planning             timed out, as without memory
@@ -82,6 +83,10 @@ public final class RetryPolicy {
 
     private static final int WORKERS_PER_EXTRA_TIMEOUT = 100;
     private static final int MAX_EXTRA_TIMEOUTS = 10;
+
+    /** Set on a job's own thread, and so it ends with the job. */
+    private static final ThreadLocal<Boolean> HAS_MET_A_QUOTA = ThreadLocal.withInitial(() -> false);
+
     private static final Logger LOG = LoggerFactory.getLogger(RetryPolicy.class);
 
     private RetryPolicy() {}
@@ -102,6 +107,15 @@ public final class RetryPolicy {
      */
     static Duration afterWorking(Duration inputTimeout, Duration worked) {
         return inputTimeout.plus(Collections.min(List.of(worked, inputTimeout.multipliedBy(MAX_EXTRA_TIMEOUTS))));
+    }
+
+    /**
+     * Whether an earlier attempt of this thread's job has exceeded a quota. HDFS charges each open file whole blocks, and
+     * our tasks have more files open than Spark's. No job asks for quotas beforehand, since for a folder without one the
+     * name node then walks its whole tree.
+     */
+    public static boolean needsSmallBlocks() {
+        return HAS_MET_A_QUOTA.get();
     }
 
     public static void delayFailureOnMissingInput(TaskContext task) {
@@ -227,6 +241,7 @@ public final class RetryPolicy {
                             || !shouldRetry(failure, attempt, isWithin(inputTimeout, firstFailureNanos))) {
                         throw failure;
                     }
+                    HAS_MET_A_QUOTA.set(needsSmallBlocks() || StorageFailure.isOverQuota(failure));
                     LOG.warn("Starting the job over: attempt {} failed with {}", attempt, failure.code(), failure);
                     JobThread.pause(failure.code() == ErrorCode.NOT_REPEATABLE ? Duration.ZERO : JOB_DELAY);
                     // With too few workers, an attempt would only fail in a way that hides the cause.
@@ -253,7 +268,9 @@ public final class RetryPolicy {
                 case NOT_REPEATABLE -> attempt < NOT_REPEATABLE_ATTEMPTS;
                 // A plugin may exclude the few workers whose disks are full, but each may take an attempt to show.
                 case DISK_FULL ->
-                    attempt <= 1 + workers.missing() && !spark.isLocal() && !StorageFailure.isOverQuota(failure);
+                    StorageFailure.isOverQuota(failure)
+                            ? !needsSmallBlocks()
+                            : attempt <= 1 + workers.missing() && !spark.isLocal();
                 case TOO_FEW_MACHINES -> attempt < JOB_ATTEMPTS || withinTimeout;
                 case JOB_FAILED, COUNTS_DISAGREE ->
                     (attempt < JOB_ATTEMPTS && !spark.isLocal())

@@ -1,20 +1,24 @@
 package io.evenjoin.spark.shim;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.apache.spark.ExecutorLostFailure;
+import org.apache.spark.FetchFailed;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.SparkListenerStageSubmitted;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.scheduler.Stage;
+import org.apache.spark.storage.BlockManagerId;
 import scala.Option;
 
 /**
  * Keeps lost executors from using up a stage's attempts. Spark gives a stage up once four attempts have missed shuffle
- * blocks, and reads that limit only as the application starts. So its count begins anew whenever an executor is lost. That
- * stops once the same task has died with its executor several times, since the task may be the cause.
+ * blocks, and reads that limit only as the application starts. So its count begins anew once for each executor that is
+ * gone and whose blocks a task has missed, which an idle one's under dynamic allocation are not. That stops once the same task has died with its executor several times, since the task may be the cause.
  */
 public final class LostAttempts extends SparkListener {
     private static final int MOST_DEATHS_OF_A_TASK = 4;
@@ -22,6 +26,14 @@ public final class LostAttempts extends SparkListener {
     private final SparkContext spark;
     private final String property;
     private final Map<Integer, Map<Integer, Integer>> deathsByStageAndTask = new HashMap<>();
+
+    /** The executors of which only one of the two is known yet. */
+    private final Set<String> removed = new HashSet<>();
+
+    private final Set<String> missed = new HashSet<>();
+
+    /** A task that finds a block's address forgotten cannot name its executor. */
+    private boolean hasNewRemoval;
 
     private LostAttempts(SparkContext spark, String property) {
         this.spark = spark;
@@ -53,10 +65,29 @@ public final class LostAttempts extends SparkListener {
                 && deaths.merge(event.taskInfo().partitionId(), 1, Integer::sum) >= MOST_DEATHS_OF_A_TASK) {
             deathsByStageAndTask.remove(event.stageId());
         }
+        if (event.reason() instanceof FetchFailed failure) {
+            BlockManagerId source = failure.bmAddress();
+            if (source == null ? hasNewRemoval : removed.remove(source.executorId())) {
+                clearFailures();
+            } else if (source != null) {
+                missed.add(source.executorId());
+            }
+        }
     }
 
     @Override
     public void onExecutorRemoved(SparkListenerExecutorRemoved event) {
+        if (missed.remove(event.executorId())) {
+            clearFailures();
+        } else {
+            removed.add(event.executorId());
+        }
+        hasNewRemoval = true;
+    }
+
+    /** Spark's scheduler takes no call on its own thread. Its set has at most four numbers, so a race can only miscount one. */
+    private void clearFailures() {
+        hasNewRemoval = false;
         deathsByStageAndTask.keySet().stream()
                 .map(this::stage)
                 .filter(Option::isDefined)

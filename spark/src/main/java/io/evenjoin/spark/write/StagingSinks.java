@@ -5,6 +5,7 @@ import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.spark.execution.output.ResultShape;
 import io.evenjoin.spark.execution.output.SinkFactory;
+import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.storage.commit.FileKind;
@@ -26,7 +27,8 @@ import org.apache.spark.sql.internal.SQLConf;
 public record StagingSinks(StagingArea staging, ResultFormat format) implements SinkFactory<ArrayList<DataFile>> {
     static StagingSinks of(PendingCommit commit, ResultShape shape, WriteRequest request) {
         return new StagingSinks(
-                commit.staging(),
+                // So many open files leave each the smallest blocks.
+                RetryPolicy.needsSmallBlocks() ? commit.staging().among(Integer.MAX_VALUE) : commit.staging(),
                 ResultFormat.of(
                         shape,
                         request,

@@ -2,6 +2,8 @@ package io.evenjoin.spark.failure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.error.ErrorCode;
+import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import org.apache.hadoop.hdfs.BlockMissingException;
@@ -39,6 +41,19 @@ class RetryPolicyTest {
         assertThat(RetryPolicy.afterWorking(minute, Duration.ZERO)).isEqualTo(minute);
         assertThat(RetryPolicy.afterWorking(minute, Duration.ofMinutes(3))).hasMinutes(4);
         assertThat(RetryPolicy.afterWorking(minute, Duration.ofHours(1))).hasMinutes(11);
+    }
+
+    @Test
+    void waitsForErasureCodedInputAsForReplicatedInput() {
+        Exception unreachable = new SparkException(
+                "given up",
+                new IOException("2 missing blocks, the stripe is: AlignedStripe(Offset=0, length=1048576)"));
+
+        assertThat(JobFailures.ofReading("hdfs://lake/left/1", unreachable).code())
+                .isEqualTo(ErrorCode.TOO_FEW_MACHINES);
+        assertThat(new RetryPolicy.ForStage("join 1", Duration.ofHours(1), System.nanoTime())
+                        .shouldResubmit(unreachable, 0))
+                .isTrue();
     }
 
     @Test

@@ -53,13 +53,13 @@ public record StagingFolder(URI root, String folder, String jobId, Map<String, S
             }
             // With the job's id in every name, a reader that listed an overwritten result can open no file of the new.
             String name = kind.name(FileKind.numbered(attemptName, files.getAndIncrement()) + "-" + jobId);
-            return new NewFile(name, store.get().create(folder + "/" + name));
+            return new NewFile(name, store.get().createData(folder + "/" + name));
         };
     }
 
     /** @param name must be unique, and have the job's id in it */
     public NewFile create(String name) throws IOException {
-        return new NewFile(name, store().create(folder + "/" + name));
+        return new NewFile(name, store().createData(folder + "/" + name));
     }
 
     public Store store() throws IOException {

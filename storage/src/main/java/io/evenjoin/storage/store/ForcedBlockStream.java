@@ -96,7 +96,7 @@ final class ForcedBlockStream extends OutputStream {
      * The HDFS block size for a new file. A data node reserves a whole block for each open file, including those of
      * killed tasks until they time out. On small disks, a dozen full-size blocks would leave no room for the reruns.
      */
-    private static long blockBytes(DistributedFileSystem hdfs, Path file, long openFiles) throws IOException {
+    static long blockBytes(DistributedFileSystem hdfs, Path file, long openFiles) throws IOException {
         long blocks = Math.max(MIN_BLOCKS_IN_FREE_SPACE, BLOCKS_PER_OPEN_FILE * openFiles);
         long share = Long.highestOneBit(hdfs.getStatus().getRemaining() / blocks);
         return Math.min(hdfs.getDefaultBlockSize(file), Math.max(share, MIN_BLOCK_BYTES));

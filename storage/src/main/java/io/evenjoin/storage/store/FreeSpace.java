@@ -4,10 +4,14 @@ import java.io.IOException;
 import java.time.Duration;
 import org.apache.hadoop.fs.FsStatus;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
+import org.apache.hadoop.security.AccessControlException;
 
 /**
  * Measures the free space of HDFS. A name node counts only the data nodes that have reported since it started. So a
  * figure that is too low is accepted only after it has held for a while, and for longer if replicas are missing.
+ *
+ * @param replicas the fewest that a commit accepts
  */
 record FreeSpace(DistributedFileSystem hdfs, int replicas) {
     /**
@@ -26,7 +30,11 @@ record FreeSpace(DistributedFileSystem hdfs, int replicas) {
         Polling reconnect = new Polling(RECONNECT_TIMEOUT);
         while (true) {
             FsStatus disks = hdfs.getStatus();
-            long freeBytes = disks.getRemaining() / replicas;
+            int asked = Math.max(replicas, hdfs.getDefaultReplication());
+            long freeBytes = disks.getRemaining() / asked;
+            if (freeBytes < wantedBytes) {
+                freeBytes = disks.getRemaining() / Math.min(asked, mostReplicas());
+            }
             if (freeBytes >= wantedBytes) {
                 return freeBytes;
             }
@@ -39,6 +47,15 @@ record FreeSpace(DistributedFileSystem hdfs, int replicas) {
             } else if (!reconnect.pause()) {
                 return freeBytes;
             }
+        }
+    }
+
+    /** One for each data node. In doubt it is too low, so that no result which fits is refused. */
+    private int mostReplicas() throws IOException {
+        try {
+            return Math.max(replicas, hdfs.getDataNodeStats(DatanodeReportType.LIVE).length);
+        } catch (AccessControlException onlyForTheSuperuser) {
+            return replicas;
         }
     }
 }

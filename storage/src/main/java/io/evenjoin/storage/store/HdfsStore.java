@@ -23,6 +23,7 @@ import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@link Store} for HDFS. A flat commit makes a dozen calls to the name node, and two more per thousand files. A
@@ -31,6 +32,7 @@ import org.apache.hadoop.hdfs.DistributedFileSystem;
 final class HdfsStore implements Store {
     private final DistributedFileSystem hdfs;
     private final Path root;
+    private final Configuration hadoop;
     private final ReplicaCheck replicas;
     private final long openFiles;
     private final Duration patience;
@@ -41,6 +43,7 @@ final class HdfsStore implements Store {
         this.patience = Store.patienceIn(hadoop);
         this.hdfs = hdfs;
         this.root = root;
+        this.hadoop = hadoop;
         this.replicas = new ReplicaCheck(hdfs, hadoop);
     }
 
@@ -127,6 +130,17 @@ final class HdfsStore implements Store {
         return ForcedBlockStream.create(hdfs, resolve(file), replicas.required(), openFiles);
     }
 
+    @Override
+    public OutputStream createData(String file) throws IOException {
+        Path path = resolve(file);
+        return ErasureCoding.isFollowed(hadoop) && hdfs.getErasureCodingPolicy(path.getParent()) != null
+                ? hdfs.createFile(path)
+                        .overwrite(false)
+                        .blockSize(ForcedBlockStream.blockBytes(hdfs, path, openFiles))
+                        .build()
+                : create(file);
+    }
+
     /**
      * Uses the rename with options: the plain one would move the source into an existing target, and report success.
      */
@@ -192,6 +206,7 @@ final class HdfsStore implements Store {
 
     @Override
     public Closeable lease(String file) throws IOException {
+        ErasureCoding.warningFor(root, hadoop).ifPresent(LoggerFactory.getLogger(HdfsStore.class)::warn);
         return HdfsLease.take(hdfs, resolve(file));
     }
 

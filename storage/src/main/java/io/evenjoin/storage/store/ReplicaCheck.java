@@ -232,11 +232,17 @@ public final class ReplicaCheck {
 
     private long minReplicas(LocatedFileStatus file, Set<DatanodeInfo> alive) {
         return blocksOf(file)
-                .mapToLong(block -> block.isCorrupt()
-                        ? 0
-                        : Stream.of(block.getLocations())
-                                .filter(alive::contains)
-                                .count())
+                .mapToLong(block -> {
+                    long live = block.isCorrupt()
+                            ? 0
+                            : Stream.of(block.getLocations())
+                                    .filter(alive::contains)
+                                    .count();
+                    return block.isStriped()
+                            ? ErasureCoding.copiesOf(
+                                    block, live, ((HdfsLocatedFileStatus) file).getErasureCodingPolicy())
+                            : live;
+                })
                 .min()
                 .orElse(required);
     }

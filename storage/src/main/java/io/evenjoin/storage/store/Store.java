@@ -88,6 +88,11 @@ public interface Store {
     /** Creates a file but never its folder, so that a zombie task cannot recreate its job's staging directory. */
     OutputStream create(String file) throws IOException;
 
+    /** The same for a file of a result's rows, which may follow its folder's {@link ErasureCoding}. */
+    default OutputStream createData(String file) throws IOException {
+        return create(file);
+    }
+
     /** Renames atomically, and replaces no data. Returns false if the source is missing or the target exists. */
     boolean rename(String from, String to) throws IOException;
 
