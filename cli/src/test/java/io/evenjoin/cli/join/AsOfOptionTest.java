@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code --asof} gives each left row its nearest partner by the stated rule, and {@code verify} holds it against DuckDB's {@code ASOF JOIN}. */
 class AsOfOptionTest {
@@ -81,6 +82,20 @@ class AsOfOptionTest {
         assertThat(Files.readString(work.out().resolve("_manifest.json"))).contains("right.t <= left.t");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "make_timestamp_ns(1800000000000000000 + step)",
+                "(10000000000000000000 + step)::UBIGINT",
+                "'https://example.org/archive/' || step"
+            })
+    void takesTypesThatDoNotFitALong(String time) throws Exception {
+        Workspace work = new Workspace(folder).tables(SKEWED.formatted(1, time), SKEWED.formatted(2, time));
+        work.join("--on=k", "--how=left", "--asof=right.t < left.t", "--conf=spark.evenjoin.minTaskRows=64")
+                .succeeded();
+        work.verify().succeeded();
+    }
+
     @Test
     void aBatchDoesNotMistakeItForTheJoinOfAllPairs() throws Exception {
         Workspace work = new Workspace(folder).tables(CLICKS, IMPRESSIONS);
@@ -98,7 +113,7 @@ class AsOfOptionTest {
         Workspace work = new Workspace(folder).tables(CLICKS, IMPRESSIONS);
         work.join("--on=k", "--asof=right.t = left.t").failed(2, "BAD_CONDITION", "--where");
         work.join("--on=k", "--asof=right.t <= right.bid").failed(2, "BAD_CONDITION", "a left and a right column");
-        work.join("--on=k", "--asof=right.site <= left.k").failed(2, "BAD_CONDITION", "not times or numbers");
+        work.join("--on=k", "--asof=right.site <= left.t").failed(2, "BAD_CONDITION", "not times or numbers");
         work.join("--on=k", "--asof=right.sitee <= left.t").failed(2, "UNKNOWN_COLUMN", "right.site");
         work.join("--on=k", "--asof=right.t <= left.t", "--how=full").failed(2, "BAD_OPTION", "swap the tables");
     }

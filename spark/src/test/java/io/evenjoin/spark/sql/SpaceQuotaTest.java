@@ -40,7 +40,7 @@ class SpaceQuotaTest {
 
     @Test
     void aWriteWhoseOpenFilesExceedItStartsOverWithSmallBlocks() throws IOException {
-        String out = folderWithQuota(360 << 20);
+        String out = folderWithQuota(500 << 20);
 
         write(out);
 
