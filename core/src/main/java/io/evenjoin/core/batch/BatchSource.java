@@ -19,8 +19,8 @@ public interface BatchSource {
         return new SelectedBatches(all(), selector);
     }
 
-    /** The same rows as they are stored, if they are all the rows of some stretches of files. */
-    default Optional<StoredRows> stored() {
+    /** The same rows as they are stored, if they are in some stretches of files. */
+    default Optional<SlicedRows> stored() {
         return Optional.empty();
     }
 }

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -91,6 +92,29 @@ final class FurtherPairs {
         ids[count++] = id;
     }
 
+    /**
+     * Adds each row's first pair before its others, if all are still here and there is room.
+     *
+     * @param firstPartner is called once for each row that it takes
+     */
+    void takeFirstPairs(IntUnaryOperator firstPartner) {
+        if (hasEmitted || count + rowCount > maxPairs) {
+            return;
+        }
+        rows = Arrays.copyOf(rows, count + rowCount);
+        ids = Arrays.copyOf(ids, rows.length);
+        for (int from = count - 1, to = rows.length - 1; from >= 0; from--) {
+            int row = rows[from];
+            rows[to] = row;
+            ids[to--] = ids[from];
+            if (from == 0 || rows[from - 1] != row) {
+                rows[to] = row;
+                ids[to--] = firstPartner.applyAsInt(row);
+            }
+        }
+        count = rows.length;
+    }
+
     int rowCount() {
         return rowCount;
     }
@@ -126,7 +150,7 @@ final class FurtherPairs {
                 .filter(column -> !tested.contains(column))
                 .toList();
         List<Integer> places = Stream.concat(others.stream(), tested.stream()).toList();
-        Iterator<Batch> ofOthers = stored.reader().read(others, wanted);
+        Iterator<Batch> ofOthers = stored.read(others, wanted);
         Batch known = testedValues.build();
         int[] inOrder = IntStream.range(0, wanted.cardinality()).toArray();
         return new Iterator<>() {

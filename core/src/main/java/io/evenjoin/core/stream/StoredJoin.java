@@ -21,7 +21,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Joins a split for a writer that copies its column chunks. The {@link StreamJoin} sees only the columns that it tests,
+ * Joins a slice for a writer that copies or thins its column chunks. The {@link StreamJoin} sees only the columns that it tests,
  * and its output is noted as numbers.
  *
  * <pre>
@@ -33,10 +33,7 @@ import java.util.function.Consumer;
  * Whether it gives up depends on the rows alone, so a rerun routes the same batches.
  */
 public final class StoredJoin {
-    /** A row that is absent costs its whole row group the copy. Few row groups have fewer rows than this. */
-    private static final int ROWS_PER_ABSENT_ROW = 1 << 18;
-
-    /** A row with further pairs is decoded all the same, and stored twice. */
+    /** A row with further pairs is decoded all the same, and stored twice if its column chunks are copied. */
     private static final double MAX_SHARE_WITH_FURTHER_PAIRS = 0.25;
 
     private static final int ABSENT = RowPairs.PADDING - 1;
@@ -82,30 +79,26 @@ public final class StoredJoin {
                 table::rowBytes,
                 Batch.rowsFitting(spec.columnTypes().on(table.side).size(), tuning.batchRows()),
                 TableGatherer.batchBytes(tuning));
-        further = new FurtherPairs(side, stored, this.tested, partners, maxFurtherPairs(tuning), output);
-        partnerOf = new int[Math.toIntExact(stored.files().rows())];
+        further = new FurtherPairs(side, stored, this.tested, partners, maxFurtherPairs(stored.rows(), tuning), output);
+        partnerOf = new int[Math.toIntExact(stored.rows())];
     }
 
-    /** Whether a task has room for the notes on so many rows. */
-    public static boolean fits(long rows, Tuning tuning) {
-        return rows * Integer.BYTES <= Math.min(Integer.MAX_VALUE, tuning.taskMemoryBytes() / 8);
+    /** The memory for the further pairs of so many rows. It is needed beside that of the {@link StoredPairs}. */
+    public static long furtherBytes(long rows, Tuning tuning) {
+        return FurtherPairs.memoryBytes(maxFurtherPairs(rows, tuning));
     }
 
-    public static long memoryBytes(long rows, Tuning tuning) {
-        return (Integer.BYTES + 1) * rows + FurtherPairs.memoryBytes(maxFurtherPairs(tuning));
-    }
-
-    private static int maxFurtherPairs(Tuning tuning) {
-        return (int) Math.min(1024L * tuning.batchRows(), 1 + tuning.taskMemoryBytes() / 128);
+    private static int maxFurtherPairs(long rows, Tuning tuning) {
+        return (int) Math.min(Math.min(4 * rows + 1, 1024L * tuning.batchRows()), 1 + tuning.taskMemoryBytes() / 128);
     }
 
     /**
-     * Emits the split's output. Returns false, and has then emitted nothing, if the first rows show that copying does not pay.
+     * Emits the slice's output. Returns false, and has then emitted nothing, if the first rows show that copying does not pay.
      *
-     * @param splitBytes the size of all the rows as batches, which it cannot measure
+     * @param rowBytes the mean size of a row in a batch, which it cannot measure
      */
-    public boolean join(CopyPolicy.Mode mode, double splitBytes) {
-        for (Iterator<Batch> batches = stored.reader().read(tested, null); batches.hasNext(); ) {
+    public boolean join(CopyPolicy.Mode mode, double rowBytes) {
+        for (Iterator<Batch> batches = stored.read(tested, null); batches.hasNext(); ) {
             Batch batch = batches.next();
             int end = readRows + batch.rows();
             int ifAllPresent = presentRows + batch.rows();
@@ -124,8 +117,13 @@ public final class StoredJoin {
             }
         }
         CountCheck.require(partnerOf.length - readRows, "stored rows were not read");
+        if (presentRows < stored.files().rows()) {
+            // No chunk can be copied whole, so a row need not be stored twice.
+            further.takeFirstPairs(this::takeFirstPair);
+        }
+        stored.files().expectAnotherRead(further.rowCount() > 0 || !routed.isEmpty());
         if (presentRows > 0) {
-            double bytes = splitBytes * presentRows / readRows + (double) partnerBytes;
+            double bytes = rowBytes * presentRows + (double) partnerBytes;
             output.accept(new StoredPairs(side, stored, present, partners, partnerOf, bytes));
         }
         further.emit();
@@ -142,10 +140,17 @@ public final class StoredJoin {
     }
 
     private boolean pays() {
-        return readRows - presentRows <= readRows / ROWS_PER_ABSENT_ROW
-                && further.rowCount()
-                        <= MAX_SHARE_WITH_FURTHER_PAIRS * readRows
-                                + spec.tuning().batchRows();
+        return further.rowCount()
+                <= MAX_SHARE_WITH_FURTHER_PAIRS * readRows + spec.tuning().batchRows();
+    }
+
+    private int takeFirstPair(int row) {
+        int id = partnerOf[row];
+        partnerOf[row] = ABSENT;
+        present.clear(row);
+        presentRows--;
+        partnerBytes -= table.rowBytes(id);
+        return id;
     }
 
     private void note(Batch batch, RowPairs pairs) {

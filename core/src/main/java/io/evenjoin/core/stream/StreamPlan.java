@@ -44,6 +44,11 @@ public record StreamPlan(
         return type.emitsPairs() && (type.keepsUnmatched(streamed()) || matchedShare >= NEARLY_ALL);
     }
 
+    /** The estimated part of the streamed rows that is in the result. */
+    public double keptShare(JoinType type) {
+        return !type.keepsUnmatched(streamed()) ? matchedShare : type.emitsPairs() ? 1 : 1 - matchedShare;
+    }
+
     /** Whether the streamed side's keys are looked up before its other columns are decoded. */
     public boolean selects(JoinType type) {
         return !type.keepsUnmatched(streamed()) && matchedShare <= MAX_SELECTED_SHARE;

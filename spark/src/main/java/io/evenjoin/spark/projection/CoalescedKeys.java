@@ -9,7 +9,10 @@ import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.Projection;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.StoredPairs;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,11 +29,19 @@ record CoalescedKeys(List<Both<Integer>> keys, List<ColumnType> leftTypes) imple
         PerBatch<Batch> withOwnKeys = new PerBatch<>(left -> withKeys(left, left, Side.LEFT));
         PerBatch<Batch> withRightKeys =
                 new PerBatch<>(right -> withKeys(Batch.ofNulls(leftTypes, right.rows()), right, Side.RIGHT));
+        UnaryOperator<RowPairs> ofPadding =
+                pairs -> pairs.with(Side.LEFT, withRightKeys.of(pairs.right()), pairs.rightRows());
+        Map<Integer, Integer> rightKeys = new HashMap<>();
+        keys.forEach(key -> rightKeys.put(leftTypes.size() + rightKeys.size(), key.right()));
         return (rows, next) -> {
-            if (rows instanceof StoredPairs stored && stored.side() == Side.LEFT) {
-                next.accept(stored.with(withKeys(stored.stored())));
+            if (rows instanceof StoredPairs stored) {
+                // Stored rows of the right side are all padded.
+                next.accept(
+                        stored.side() == Side.LEFT
+                                ? stored.with(withKeys(stored.stored()))
+                                : stored.with(new StoredPairs.Borrowed(rightKeys, ofPadding)));
             } else if (rows instanceof RowPairs pairs && pairs.isPadding(Side.LEFT)) {
-                next.accept(pairs.with(Side.LEFT, withRightKeys.of(pairs.right()), pairs.rightRows()));
+                next.accept(ofPadding.apply(pairs));
             } else {
                 next.accept(rows.withBatch(Side.LEFT, withOwnKeys.of(rows.batch(Side.LEFT))));
             }
@@ -41,7 +52,7 @@ record CoalescedKeys(List<Both<Integer>> keys, List<ColumnType> leftTypes) imple
         return new CopyPolicy(
                 ofSink.mode(),
                 ofSink.sides().stream().filter(Side.LEFT::equals).toList(),
-                (side, rows) -> ofSink.test().wants(side, withKeys(rows)));
+                (side, rows) -> ofSink.test().wants(side, side == Side.LEFT ? withKeys(rows) : rows));
     }
 
     private StoredRows withKeys(StoredRows left) {

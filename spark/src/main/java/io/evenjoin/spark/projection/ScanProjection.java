@@ -6,6 +6,7 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Gatherer;
 import io.evenjoin.core.batch.RowSelector;
+import io.evenjoin.core.batch.SlicedRows;
 import io.evenjoin.core.batch.StoredRows;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.spark.rows.Expressions;
@@ -55,8 +56,10 @@ public record ScanProjection(List<Attribute> stored, Expression condition, List<
             }
 
             @Override
-            public Optional<StoredRows> stored() {
-                return filters() ? Optional.empty() : source.stored().map(ScanProjection.this::applyToStored);
+            public Optional<SlicedRows> stored() {
+                return source.stored()
+                        .map(rows -> filters() ? rows.filter(new StoredSelector(new EveryRow())) : rows)
+                        .map(rows -> rows.map(ScanProjection.this::applyToStored));
             }
         };
     }
@@ -67,10 +70,10 @@ public record ScanProjection(List<Attribute> stored, Expression condition, List<
                 .map(column ->
                         column < 0 ? StoredRows.NOT_STORED : source.places().get(column))
                 .toList();
-        return new StoredRows(source.files(), places, (columns, rows) -> {
+        return source.with(places, (columns, rows) -> {
             List<Expression> wanted = columns.stream().map(values::get).toList();
             List<Integer> needed = SideLayout.readBy(wanted, stored);
-            return new ScanProjection(needed.stream().map(stored::get).toList(), condition, wanted)
+            return new ScanProjection(needed.stream().map(stored::get).toList(), Literal.TrueLiteral(), wanted)
             .new Batches(source.reader().read(needed, rows));
         });
     }

@@ -158,7 +158,7 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
         List<Expression> all = columns();
         List<Integer> places = new ArrayList<>(source.places());
         computed.forEach(any -> places.add(StoredRows.NOT_STORED));
-        return new StoredRows(source.files(), places, (columns, rows) -> {
+        return source.with(places, (columns, rows) -> {
             List<Integer> read = readBy(columns.stream().map(all::get).toList(), scanned);
             List<Integer> made =
                     columns.stream().filter(column -> column >= scanned.size()).toList();

@@ -6,13 +6,14 @@ import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.RowSelector;
 import io.evenjoin.core.batch.RowSelector.Range;
-import io.evenjoin.core.batch.StoredRows;
+import io.evenjoin.core.batch.SlicedRows;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.RowBatcher;
 import io.evenjoin.spark.scan.ScanListing.FileRange;
 import io.evenjoin.spark.shim.TaskCounters;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.shim.TaskMemory;
+import io.evenjoin.storage.scan.HeldPages;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.SplitReader;
 import java.io.Serializable;
@@ -22,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -60,7 +62,7 @@ record TaskReader(
         Broadcast<SerializableConfiguration> hadoop)
         implements Serializable {
     BatchSource source(List<FileRange> ranges) {
-        return source(ranges, TaskCounters.inputCounter(TaskContext.get()));
+        return source(ranges, HeldPages.NONE, TaskCounters.inputCounter(TaskContext.get()));
     }
 
     /** Reads only these of the wanted columns. */
@@ -83,29 +85,35 @@ record TaskReader(
     }
 
     /** @param rowsRead is told of each batch */
-    BatchSource source(List<FileRange> ranges, LongConsumer rowsRead) {
+    BatchSource source(List<FileRange> ranges, HeldPages held, LongConsumer rowsRead) {
         return new BatchSource() {
             /** Spark's reader would decode all the rows in each pass. */
             @Override
-            public Optional<StoredRows> stored() {
-                return others == null ? Optional.of(new StoredSplit(TaskReader.this, ranges).rows()) : Optional.empty();
+            public Optional<SlicedRows> stored() {
+                return others == null
+                        ? Optional.of(StoredSplit.of(TaskReader.this, ranges, rowsRead))
+                        : Optional.empty();
             }
 
             @Override
             public Iterator<Batch> all() {
-                return Iterators.map(open(ranges, List.of(), rowsRead), batch -> columnsOf(batch, wanted));
+                return Iterators.map(open(ranges, List.of(), held, rowsRead), batch -> columnsOf(batch, wanted));
             }
 
             @Override
             public Iterator<Batch> select(RowSelector selector) {
-                return new KeptRows(ranges, selector, rowsRead);
+                return new KeptRows(ranges, selector, held, rowsRead);
             }
         };
     }
 
-    private Batches open(List<FileRange> ranges, List<Integer> late, LongConsumer rowsRead) {
+    private Batches open(List<FileRange> ranges, List<Integer> late, HeldPages held, LongConsumer rowsRead) {
         Batches batches = new Batches(ranges, late, rowsRead);
-        TaskContext.get().addTaskCompletionListener((TaskCompletionListener) task -> batches.close());
+        batches.reader.share(held);
+        // A task may open hundreds, so its listener must not keep those that have been closed.
+        AtomicReference<Batches> unclosed = batches.unclosed;
+        TaskContext.get().addTaskCompletionListener((TaskCompletionListener)
+                task -> Optional.ofNullable(unclosed.get()).ifPresent(Batches::close));
         return batches;
     }
 
@@ -138,12 +146,12 @@ record TaskReader(
         private final Selection kept = new Selection(batchRows);
         private int done;
 
-        KeptRows(List<FileRange> fileRanges, RowSelector selector, LongConsumer rowsRead) {
+        KeptRows(List<FileRange> fileRanges, RowSelector selector, HeldPages held, LongConsumer rowsRead) {
             this.selector = selector;
             List<Integer> needed =
                     selector.leadColumns().stream().map(wanted::get).toList();
             late = flatColumnsExcept(needed);
-            early = open(fileRanges, late, rowsRead);
+            early = open(fileRanges, late, held, rowsRead);
             order = wanted.stream().map(this::placeOf).toList();
             lead = selector.leadColumns().stream().map(order::get).toList();
             // Spark's reader cannot skip.
@@ -210,7 +218,7 @@ record TaskReader(
         private long endOfRange;
         private long leftInRange;
         private long otherBytes;
-        private boolean closed;
+        private final AtomicReference<Batches> unclosed = new AtomicReference<>(this);
 
         Batches(List<FileRange> ranges, List<Integer> late, LongConsumer rowsRead) {
             this.ranges = ranges.iterator();
@@ -226,11 +234,11 @@ record TaskReader(
 
         @Override
         public boolean hasNext() {
-            if (!closed && !reader.hasNext()) {
+            if (!reader.hasNext()) {
                 // A task of a broadcast join goes on to other splits.
                 close();
             }
-            return !closed;
+            return unclosed.get() != null;
         }
 
         @Override
@@ -305,10 +313,9 @@ record TaskReader(
         }
 
         void close() {
-            if (closed) {
+            if (unclosed.getAndSet(null) == null) {
                 return;
             }
-            closed = true;
             try (reader;
                     memory) {
                 closeOtherRows();

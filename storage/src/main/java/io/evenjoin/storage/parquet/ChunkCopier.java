@@ -74,8 +74,8 @@ final class ChunkCopier {
             totals.rawBytes += page.rawBytes();
             add(page);
         };
-        DecodedStatistics statistics = new DecodedStatistics(type);
-        chunk.forEachPage(copyPage, statistics);
+        DecodedStatistics statistics = new DecodedStatistics(type, groups.pageEncoder());
+        long nulls = chunk.forEachPage(copyPage, statistics);
         CountCheck.require(stored.getNum_values() - totals.entries, "values of a column chunk were not copied");
         files.endChunk(
                 new ColumnMetaData()
@@ -85,7 +85,7 @@ final class ChunkCopier {
                         .setNum_values(stored.getNum_values())
                         .setTotal_uncompressed_size(totals.rawBytes)
                         .setTotal_compressed_size(totals.bytes)
-                        .setStatistics(chunk.isFlat() ? statistics.toFooter() : null),
+                        .setStatistics(statistics.toFooter(nulls)),
                 totals.dictionaryBytes,
                 totals.knowsRows ? Optional.of(totals.index) : Optional.empty());
     }
@@ -118,6 +118,16 @@ final class ChunkCopier {
 
     private void add(Page page) {
         files.addPage(page);
+        sendIfFull();
+    }
+
+    /** Where the open row group's next pages are to be put. */
+    PageMemory memory() {
+        return memory;
+    }
+
+    /** Every page in the {@link #memory} must have been added to the file. */
+    void sendIfFull() {
         if (memory.size() >= SENT_BYTES) {
             files.sendPages();
             groups.releaseOnceWritten(memory);

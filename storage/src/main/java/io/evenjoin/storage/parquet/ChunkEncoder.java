@@ -70,6 +70,9 @@ final class ChunkEncoder {
         /** Null unless the chunk began with a dictionary encoding. */
         ChunkDictionary dictionary;
 
+        /** The entries of its dictionary, if its first pages came {@linkplain #beginWithIds with their ids}. */
+        Values givenEntries;
+
         /** Until a list's chunk has a value, its pages as they must be if it gets a dictionary. */
         final List<PageEncoder.DataPage> beforeDictionary = new ArrayList<>();
 
@@ -127,7 +130,7 @@ final class ChunkEncoder {
                     : repeats() <= REPEATS_FOR_NEW_CHOICE * latestRepeats;
         }
         boolean similar = Math.max(repeats() / latestRepeats, latestRepeats / repeats()) <= REPEATS_FOR_NEW_CHOICE;
-        if (chunksLeft == 0 || !similar || needsDictionary() || last) {
+        if (awaitsTrial() || !similar || needsDictionary() || last) {
             return false;
         }
         chunksLeft--;
@@ -137,7 +140,25 @@ final class ChunkEncoder {
 
     /** Whether no page has a value yet, so that any encoding may be chosen. */
     boolean isNew() {
-        return chunk.choice == null;
+        return chunk.choice == null && chunk.givenEntries == null;
+    }
+
+    /** Whether the chunk has no encoding yet, and cannot have that of the previous one. */
+    boolean awaitsTrial() {
+        return chunk.choice == null
+                && (chunksLeft == 0 || (!isNew() && latest.encoding().isDictionary()));
+    }
+
+    /** Gives a new chunk a dictionary, whose entries the caller must add before it ends. Buffered values get no ids in it. */
+    Values beginWithIds() {
+        chunk.givenEntries = new Values(leaf.values().type());
+        return chunk.givenEntries;
+    }
+
+    /** Adds a page of ids or of nulls that was made elsewhere. */
+    void addWithoutBounds(PageEncoder.DataPage page) {
+        bufferBounds = null;
+        add(page);
     }
 
     /** @param last whether no further buffer will follow in this chunk */
@@ -175,8 +196,8 @@ final class ChunkEncoder {
     }
 
     ColumnChunk finish(PageMemory memory) {
-        if (chunk.dictionary != null) {
-            Values entries = chunk.dictionary.entries();
+        Values entries = chunk.dictionary == null ? chunk.givenEntries : chunk.dictionary.entries();
+        if (entries != null) {
             chunk.pages.add(0, pageEncoder.dictionaryPage(entries, memory));
             chunk.encodings.add(Encoding.PLAIN);
             chunk.statistics.add(entries, () -> pageEncoder.identity(entries.count()), entries.count());
@@ -189,7 +210,7 @@ final class ChunkEncoder {
                 .setTotal_uncompressed_size(Page.rawBytesOf(chunk.pages))
                 .setTotal_compressed_size(Page.bytesOf(chunk.pages))
                 .setStatistics(chunk.statistics.toFooter());
-        ColumnChunk finished = new ColumnChunk(metadata, chunk.dictionary != null, chunk.pages, chunk.index);
+        ColumnChunk finished = new ColumnChunk(metadata, entries != null, chunk.pages, chunk.index);
         chunk = new OpenChunk(leaf.values().type());
         return finished;
     }

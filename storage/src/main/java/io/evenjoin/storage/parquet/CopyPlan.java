@@ -2,8 +2,10 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.StoredRows;
+import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.CopyPolicy.Mode;
 import io.evenjoin.core.result.ResultColumn;
+import io.evenjoin.core.result.StoredPairs;
 import io.evenjoin.storage.parquet.InputChunks.Chunk;
 import io.evenjoin.storage.parquet.InputChunks.Group;
 import java.util.ArrayList;
@@ -23,66 +25,111 @@ import org.apache.parquet.format.Type;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType;
 
-/** Decides which row groups and fields of a stretch of an input file are copied into the result. */
+/**
+ * Decides which row groups and fields of a stretch of an input file go straight into the result. A chunk is <i>copied</i>
+ * if all its rows occur and its pages may be passed on, and is otherwise <i>thinned</i>.
+ */
 final class CopyPlan {
     /** Smaller row groups are decoded, so that the result gets larger ones. */
     private static final long MIN_GROUP_BYTES = 512 << 10;
 
-    /** The least part of the side's bytes that must be copied, to make up for reading the rest in a second pass. */
+    /** The least part of the side's bytes that must go straight, to make up for reading the rest in a second pass. */
     private static final double MIN_COPIED_PART = 0.5;
+
+    /** A thinned chunk is held until it ends. It may be as large as so many of the writer's own row groups. */
+    private static final int MAX_THINNED_GROUPS = 4;
 
     /** The codecs that every reader has, and that are nearly as small as zstd. */
     private static final Set<CompressionCodec> SMALL_CODECS = EnumSet.of(CompressionCodec.ZSTD, CompressionCodec.GZIP);
 
+    /**
+     * A row group of the input that becomes one of the result.
+     *
+     * @param firstRow among all the stored rows
+     * @param rows how many of its rows occur
+     */
+    record Part(Group group, int firstRow, int rows) {
+        int endRow() {
+            return firstRow + group.rows();
+        }
+
+        double share() {
+            return (double) rows / (double) group.storedRows();
+        }
+    }
+
     /** @param place its column among those of the files */
-    private record Leaf(int index, ColumnDescriptor descriptor, ResultColumn field, int place) {}
+    private record Leaf(int index, PrimitiveType type, ResultColumn field, int place) {}
 
     private final ResultLayout layout;
+    private final WriterLimits limits;
     private final Set<ResultColumn> encodedFields = new HashSet<>();
-    private final Map<Integer, Integer> placeOfCopiedLeaf = new HashMap<>();
-    private final List<Group> groups;
+    private final Map<Integer, Leaf> straightLeaves = new HashMap<>();
+    private final List<Part> parts;
 
-    CopyPlan(ResultLayout layout, Side side, StoredRows rows, List<Group> offered) {
+    /** @param borrowed see {@link StoredPairs.Borrowed#columns} */
+    CopyPlan(
+            ResultLayout layout,
+            WriterLimits limits,
+            Side side,
+            StoredRows rows,
+            Map<Integer, Integer> borrowed,
+            List<Part> offered) {
         this.layout = layout;
-        List<Leaf> leaves = leavesOf(layout, side, rows);
+        this.limits = limits;
+        List<Leaf> leaves = leavesOf(layout, side, rows, borrowed);
         for (Leaf leaf : leaves) {
-            if (leaf.place() == StoredRows.NOT_STORED || !offered.stream().allMatch(group -> canCopy(leaf, group))) {
+            if (leaf.place() == StoredRows.NOT_STORED
+                    || !offered.stream().allMatch(part -> canThin(leaf, part) || canCopy(leaf, part))) {
                 encodedFields.add(leaf.field());
             }
         }
         leaves.stream()
                 .filter(leaf -> !encodedFields.contains(leaf.field()))
-                .forEach(leaf -> placeOfCopiedLeaf.put(leaf.index(), leaf.place()));
-        groups = offered.stream()
-                .filter(group -> !placeOfCopiedLeaf.isEmpty() && (layout.copyMode() == Mode.ALWAYS || pays(group)))
+                .forEach(leaf -> straightLeaves.put(leaf.index(), leaf));
+        boolean isPossible =
+                !straightLeaves.isEmpty() && encodedFields.stream().allMatch(field -> field.side() == side);
+        parts = offered.stream()
+                .filter(part -> isPossible && (layout.copyMode() == Mode.ALWAYS || pays(part)))
                 .toList();
     }
 
-    /** Whether enough of these rows would be copied, to judge by their longest stretch. */
+    /** Whether enough of these rows would go straight if they all occurred, to judge by their longest stretch. */
     static boolean copiesMost(ResultLayout layout, Side side, StoredRows rows) {
         if (!(rows.files() instanceof InputChunks files) || files.rows() == 0) {
             return false;
         }
+        if (layout.copyMode() == Mode.ALWAYS) {
+            return true;
+        }
         long longest = Collections.max(files.stretchRows());
         try (InputChunks.Stretch stretch = files.open(files.stretchRows().indexOf(longest))) {
-            long copied = new CopyPlan(layout, side, rows, stretch.groups())
-                    .groups.stream().mapToLong(Group::rows).sum();
-            return layout.copyMode() == Mode.ALWAYS || (double) copied >= MIN_COPIED_PART * (double) longest;
+            List<Part> whole = stretch.groups().stream()
+                    .map(group -> new Part(group, 0, group.rows()))
+                    .toList();
+            long copied = new CopyPlan(layout, layout.limits(), side, rows, Map.of(), whole)
+                    .parts.stream().mapToLong(Part::rows).sum();
+            return (double) copied >= MIN_COPIED_PART * (double) longest;
         }
     }
 
-    List<Group> groups() {
-        return groups;
+    List<Part> parts() {
+        return parts;
     }
 
-    /** Whether this is a field of the stored side that is decoded and encoded. */
-    boolean encodes(ResultColumn field) {
-        return encodedFields.contains(field);
+    /** The fields of the stored side that are decoded and encoded. */
+    Set<ResultColumn> encodedFields() {
+        return encodedFields;
     }
 
-    /** The chunk to copy for a leaf column of the result, if there is one. */
-    Optional<Chunk> chunk(Group group, int leaf) {
-        return Optional.ofNullable(placeOfCopiedLeaf.get(leaf)).flatMap(group.chunks()::get);
+    /** The chunk to copy or to thin for a leaf column of the result, if there is one. */
+    Optional<Chunk> chunk(Part part, int leaf) {
+        return Optional.ofNullable(straightLeaves.get(leaf)).map(straight -> chunkOf(straight, part));
+    }
+
+    /** Whether that chunk is copied. */
+    boolean copies(Part part, int leaf) {
+        return canCopy(straightLeaves.get(leaf), part);
     }
 
     /** Whether the chunk's pages stay as they are. Otherwise they are compressed anew, but still not decoded. */
@@ -97,25 +144,38 @@ final class CopyPlan {
                         : codec == (options.snappy() ? CompressionCodec.SNAPPY : CompressionCodec.ZSTD));
     }
 
-    private boolean pays(Group group) {
-        Set<Integer> places = Set.copyOf(placeOfCopiedLeaf.values());
-        long storedBytes = places.stream()
-                .mapToLong(place ->
-                        group.chunks().get(place).orElseThrow().metadata().getTotal_compressed_size())
+    private boolean pays(Part part) {
+        List<Chunk> straight = straightLeaves.values().stream()
+                .mapToInt(Leaf::place)
+                .distinct()
+                .mapToObj(part.group().chunks()::get)
+                .toList();
+        double storedBytes = straight.stream()
+                .mapToDouble(chunk -> chunk.metadata().getTotal_compressed_size())
                 .sum();
-        double copied = places.stream().mapToDouble(group.decodedBytes()::get).sum();
+        double copied = straight.stream().mapToDouble(Chunk::decodedBytes).sum();
         double all =
-                group.decodedBytes().stream().mapToDouble(Long::doubleValue).sum();
-        return storedBytes >= MIN_GROUP_BYTES && copied >= MIN_COPIED_PART * all;
+                part.group().chunks().stream().mapToDouble(Chunk::decodedBytes).sum();
+        return part.share() * storedBytes >= MIN_GROUP_BYTES
+                && CopyPolicy.areEnough(part.rows(), part.group().rows())
+                && copied >= MIN_COPIED_PART * all;
     }
 
-    private boolean canCopy(Leaf leaf, Group group) {
-        return group.chunks()
-                .get(leaf.place())
-                .filter(chunk -> hasType(chunk, leaf.descriptor().getPrimitiveType()))
-                .filter(chunk -> layout.allowsVersion2Encodings() || hasVersion1Encodings(chunk.metadata()))
-                .filter(chunk -> !layout.reportsStatistics() || chunk.isFlat())
-                .isPresent();
+    private boolean canCopy(Leaf leaf, Part part) {
+        Chunk chunk = chunkOf(leaf, part);
+        return part.rows() == part.group().storedRows()
+                && hasType(chunk, leaf.type())
+                && (layout.allowsVersion2Encodings() || hasVersion1Encodings(chunk.metadata()))
+                && chunk.isCopyable();
+    }
+
+    private boolean canThin(Leaf leaf, Part part) {
+        return part.share() * (double) chunkOf(leaf, part).metadata().getTotal_compressed_size()
+                <= (double) MAX_THINNED_GROUPS * limits.groupBytes();
+    }
+
+    private static Chunk chunkOf(Leaf leaf, Part part) {
+        return part.group().chunks().get(leaf.place());
     }
 
     private static boolean hasType(Chunk chunk, PrimitiveType type) {
@@ -131,18 +191,21 @@ final class CopyPlan {
                 && !chunk.getEncodings().contains(Encoding.DELTA_BYTE_ARRAY);
     }
 
-    private static List<Leaf> leavesOf(ResultLayout layout, Side side, StoredRows rows) {
+    private static List<Leaf> leavesOf(
+            ResultLayout layout, Side side, StoredRows rows, Map<Integer, Integer> borrowed) {
         MessageType schema = layout.schema();
         List<Leaf> leaves = new ArrayList<>();
         int first = 0;
         for (int i = 0; i < schema.getFieldCount(); i++) {
             ResultField field = layout.fields().get(i);
             List<ColumnDescriptor> own = new MessageType("", schema.getType(i)).getColumns();
-            for (int leaf = 0; field.source().side() == side && leaf < own.size(); leaf++) {
+            int index = field.source().index();
+            Integer column = field.source().side() == side ? Integer.valueOf(index) : borrowed.get(index);
+            for (int leaf = 0; column != null && leaf < own.size(); leaf++) {
                 int place = field instanceof ResultField.Shredded
                         ? StoredRows.NOT_STORED
-                        : rows.places().get(field.source().index() + leaf);
-                leaves.add(new Leaf(first + leaf, own.get(leaf), field.source(), place));
+                        : rows.places().get(column + leaf);
+                leaves.add(new Leaf(first + leaf, own.get(leaf).getPrimitiveType(), field.source(), place));
             }
             first += own.size();
         }

@@ -1,23 +1,25 @@
 package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.result.StoredPairs;
+import io.evenjoin.storage.parquet.CopyPlan.Part;
 import io.evenjoin.storage.parquet.EncodedRowGroup.ColumnChunk;
 import io.evenjoin.storage.parquet.InputChunks.Chunk;
 import io.evenjoin.storage.parquet.InputChunks.Group;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.apache.parquet.column.ColumnDescriptor;
 
 /**
- * Writes {@link StoredPairs}. Each row group of the input becomes one of the result, if all its rows are present.
+ * Writes {@link StoredPairs}. Each row group of the input becomes one of the result, if enough of its rows are present.
  *
  * <pre>
- *   the input's column chunks ---+--- still compressed -------- ChunkCopier ----+
- *                                +--- decoded, if they must be --+              +--> row group
- *   each row's partner, or padding ------------------------------+- InOrderEncoder
+ *   the input's column chunks ---+--- whole, still compressed ----- ChunkCopier ----+
+ *                                +--- some rows, still as ids ----- ChunkThinner ---+--> row group
+ *                                +--- decoded, if they must be --+                  |
+ *   each row's partner, or padding ------------------------------+- InOrderEncoder -+
  * </pre>
  */
 final class CopyingWriter {
@@ -25,18 +27,32 @@ final class CopyingWriter {
     private final FileWriter files;
     private final LongPredicate moreMemory;
     private final ChunkCopier copier;
+    private final ChunkThinner thinner;
+    private final InOrderEncoder others;
     private final List<ColumnDescriptor> leaves;
+
+    /** The rows of the open part that occur, from its first. */
+    private final IntList rows = new IntList();
+
+    /** What the open stretch and the rows take. */
+    private long ownBytes;
 
     /** @param moreMemory see {@link ResultWriter#ResultWriter(ResultLayout, FileSource, long, LongPredicate)} */
     CopyingWriter(RowGroups groups, FileWriter files, LongPredicate moreMemory) {
         this.groups = groups;
         this.files = files;
-        this.moreMemory = moreMemory;
+        this.moreMemory = bytes -> moreMemory.test(ownBytes + bytes);
         copier = new ChunkCopier(groups, files);
+        thinner = new ChunkThinner(groups);
+        others = new InOrderEncoder(groups, this.moreMemory);
         leaves = groups.schema().getColumns();
     }
 
-    /** Returns the rows that it has not written. */
+    /**
+     * Returns the rows that it has not written.
+     *
+     * @param pairs {@linkplain StoredPairs#inFiles numbered as in their files}
+     */
     BitSet write(StoredPairs pairs) {
         BitSet left = (BitSet) pairs.present().clone();
         InputChunks input = (InputChunks) pairs.stored().files();
@@ -45,13 +61,22 @@ final class CopyingWriter {
         for (int index = 0; index < stretchRows.size(); index++) {
             try (InputChunks.Stretch stretch = input.open(index)) {
                 int shift = firstRow;
-                List<Group> complete = stretch.groups().stream()
-                        .map(group ->
-                                new Group(shift + group.firstRow(), group.rows(), group.decodedBytes(), group.chunks()))
-                        .filter(group -> rowsOf(group, left).cardinality() == group.rows())
-                        .filter(group -> group.rows() <= groups.limits().maxGroupRows())
+                List<Part> offered = stretch.groups().stream()
+                        .map(group -> partOf(group, shift + group.firstRow(), left))
+                        .filter(part -> part.rows() > 0
+                                && part.rows() <= groups.limits().maxGroupRows())
                         .toList();
-                write(pairs, stretch, new CopyPlan(groups.layout(), pairs.side(), pairs.stored(), complete), left);
+                write(
+                        pairs,
+                        stretch,
+                        new CopyPlan(
+                                groups.layout(),
+                                groups.limits(),
+                                pairs.side(),
+                                pairs.stored(),
+                                pairs.borrowed().columns(),
+                                offered),
+                        left);
             }
             firstRow += Math.toIntExact(stretchRows.get(index));
         }
@@ -59,51 +84,69 @@ final class CopyingWriter {
     }
 
     private void write(StoredPairs pairs, InputChunks.Stretch stretch, CopyPlan plan, BitSet left) {
-        if (plan.groups().isEmpty()) {
+        if (plan.parts().isEmpty()) {
             return;
         }
-        long aheadBytes = stretch.announce(plan.groups().stream()
-                .flatMap(group -> IntStream.range(0, leaves.size())
+        long aheadBytes = stretch.announce(plan.parts().stream()
+                .flatMap(part -> IntStream.range(0, leaves.size())
                         .boxed()
-                        .flatMap(leaf -> plan.chunk(group, leaf).stream())
+                        .flatMap(leaf -> plan.chunk(part, leaf).stream())
                         .distinct())
                 .toList());
-        InOrderEncoder encoder = new InOrderEncoder(groups, pairs, plan, bytes -> moreMemory.test(aheadBytes + bytes));
-        for (Group group : plan.groups()) {
+        others.open(pairs, plan);
+        for (Part part : plan.parts()) {
+            ownBytes = aheadBytes + (long) Integer.BYTES * part.rows();
+            listRows(pairs.present().get(part.firstRow(), part.endRow()).toLongArray(), rows.scratch(part.rows()));
             PageMemory memory = new PageMemory();
-            encoder.encode(group, memory).ifPresent(encoded -> {
-                write(plan, group, encoded, memory.size() + aheadBytes);
-                left.clear(group.firstRow(), group.firstRow() + group.rows());
+            others.encode(part, rows.array(), memory).ifPresent(encoded -> {
+                write(plan, part, encoded, memory.size());
+                left.clear(part.firstRow(), part.endRow());
             });
             groups.releaseOnceWritten(memory);
             groups.keepWithinMemory();
         }
-        encoder.finish();
+        others.finish();
     }
 
-    private void write(CopyPlan plan, Group group, ColumnChunk[] encoded, long heldBytes) {
-        files.beginGroup(group.rows());
+    private void write(CopyPlan plan, Part part, ColumnChunk[] encoded, long heldBytes) {
+        // As in a reader, a page or a chunk must be held whatever is granted.
+        LongConsumer charge = bytes -> {
+            var unused = moreMemory.test(heldBytes + bytes);
+        };
+        files.beginGroup(part.rows());
         for (int leaf = 0; leaf < encoded.length; leaf++) {
-            Optional<Chunk> stored = plan.chunk(group, leaf);
-            if (stored.isEmpty()) {
+            Chunk stored = plan.chunk(part, leaf).orElse(null);
+            if (stored == null) {
                 files.addChunk(encoded[leaf]);
-            } else {
+            } else if (plan.copies(part, leaf)) {
                 copier.copy(
-                        stored.get(),
-                        group.rows(),
+                        stored,
+                        part.rows(),
                         leaves.get(leaf).getPrimitiveType(),
-                        plan.keepsCompression(stored.get()),
-                        pageBytes -> {
-                            // As in a reader, a page must be held whatever is granted.
-                            var unused = moreMemory.test(heldBytes + pageBytes);
-                        });
+                        plan.keepsCompression(stored),
+                        charge);
+            } else {
+                ColumnChunk thinned =
+                        thinner.thin(stored, leaves.get(leaf), rows.array(), part.rows(), copier.memory());
+                charge.accept(2 * thinned.metadata().getTotal_compressed_size());
+                files.addChunk(thinned);
+                copier.sendIfFull();
             }
         }
         files.endGroup();
-        groups.pool().countRows(group.rows());
+        groups.pool().countRows(part.rows());
     }
 
-    private static BitSet rowsOf(Group group, BitSet rows) {
-        return rows.get(group.firstRow(), group.firstRow() + group.rows());
+    private static Part partOf(Group group, int firstRow, BitSet present) {
+        return new Part(
+                group, firstRow, present.get(firstRow, firstRow + group.rows()).cardinality());
+    }
+
+    private static void listRows(long[] words, int[] target) {
+        for (int word = 0, count = 0; word < words.length; word++) {
+            for (long left = words[word]; left != 0; left &= left - 1) {
+                target[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(left);
+            }
+        }
     }
 }

@@ -2,46 +2,32 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Column;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.schema.PrimitiveType;
 
-/** Computes the statistics of a copied chunk of a flat column from its decoded values, since the input's may be false. */
+/** Computes the statistics of a copied chunk from the values that occur in it, since the input's may be false. */
 final class DecodedStatistics implements ObjIntConsumer<Column> {
     private final ColumnChunkStatistics statistics;
     private final Values values;
-    private int[] allRows = new int[0];
-    private int[] definedRows = new int[0];
+    private final PageEncoder encoder;
 
-    DecodedStatistics(PrimitiveType type) {
+    DecodedStatistics(PrimitiveType type, PageEncoder encoder) {
         statistics = new ColumnChunkStatistics(type);
         values = new Values(type);
+        this.encoder = encoder;
     }
 
+    /** @param column has no nulls */
     @Override
-    public void accept(Column column, int rows) {
-        if (allRows.length < rows) {
-            allRows = IntStream.range(0, rows).toArray();
-            definedRows = new int[rows];
-        }
-        boolean[] nulls = column.nulls();
-        int defined = nulls == null ? rows : findDefined(nulls, rows);
+    public void accept(Column column, int count) {
+        int[] all = encoder.identity(count);
         values.clear();
-        values.gather(column, nulls == null ? allRows : definedRows, 0, defined);
-        statistics.addNulls(rows - defined);
-        statistics.add(values, () -> allRows, defined);
+        values.gather(column, all, 0, count);
+        statistics.add(values, () -> all, count);
     }
 
-    Statistics toFooter() {
+    Statistics toFooter(long nulls) {
+        statistics.addNulls(nulls);
         return statistics.toFooter();
-    }
-
-    private int findDefined(boolean[] nulls, int rows) {
-        int defined = 0;
-        for (int row = 0; row < rows; row++) {
-            definedRows[defined] = row;
-            defined += nulls[row] ? 0 : 1;
-        }
-        return defined;
     }
 }

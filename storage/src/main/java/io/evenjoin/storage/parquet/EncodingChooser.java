@@ -100,6 +100,14 @@ final class EncodingChooser {
         }
     }
 
+    /** The same for a chunk that is encoded by itself, and will have about so many buffers with this one. */
+    void chooseAlone(ChunkEncoder chunk, int buffers) {
+        if (!chunk.keepsOrResumesChoice(false)) {
+            List<Candidate> candidates = new EncodingTrial(chunk, encoder, version2, buffers).run();
+            chunk.use(fastestWithinSize(List.of(candidates), nanosPerByte)[0].choice(), false);
+        }
+    }
+
     /** Takes each column's candidates, and returns one of each. */
     static Candidate[] fastestWithinSize(List<List<Candidate>> columns, double nanosPerByte) {
         Candidate[] chosen = new Candidate[columns.size()];

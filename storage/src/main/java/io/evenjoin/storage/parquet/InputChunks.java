@@ -3,14 +3,14 @@ package io.evenjoin.storage.parquet;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.StoredRows;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.PageHeader;
 
-/** Stretches of Parquet files, as the writer sees them when it copies their column chunks. */
+/** Stretches of Parquet files, as the writer sees them when it copies or thins their column chunks. */
 public interface InputChunks extends StoredRows.Files {
     /** How many rows each stretch has. */
     List<Long> stretchRows();
@@ -22,9 +22,8 @@ public interface InputChunks extends StoredRows.Files {
         return stretchRows().stream().mapToLong(Long::longValue).sum();
     }
 
-    /** Consecutive rows of one open file. */
+    /** Consecutive rows of one open file. Only one of its chunks can be read at a time. */
     interface Stretch extends AutoCloseable {
-        /** The row groups that lie wholly within it, if the file is of a kind whose pages may be passed on. */
         List<Group> groups();
 
         /**
@@ -38,31 +37,43 @@ public interface InputChunks extends StoredRows.Files {
     }
 
     /**
+     * The part of a row group that lies within a stretch.
+     *
      * @param firstRow within the stretch
-     * @param decodedBytes about how large each column is as a batch
-     * @param chunks for each column, its chunk if that stores exactly the values that the reader would give
+     * @param storedRows those of the whole row group
+     * @param chunks one for each column
      */
-    record Group(int firstRow, int rows, List<Long> decodedBytes, List<Optional<Chunk>> chunks) {}
+    record Group(int firstRow, int rows, long storedRows, List<Chunk> chunks) {}
 
     interface Chunk {
         /** Its statistics may be false. */
         ColumnMetaData metadata();
 
+        /** About how large it is as a batch. */
+        long decodedBytes();
+
         /** The length of a FIXED_LEN_BYTE_ARRAY. */
         int typeLength();
 
-        /** False for a flat column that allows no nulls. Any other has the levels of a result, in which all may be null. */
+        /** False for a flat column that allows no nulls. */
         boolean hasLevels();
 
-        boolean isFlat();
+        /**
+         * Whether its pages are of a kind that may be passed on. They then hold exactly the values that the reader would
+         * give, and any levels are those of a result, in which all may be null.
+         */
+        boolean isCopyable();
 
         /**
-         * Hands over its dictionary page and its data pages. It fails on any damage that decoding finds, though perhaps
-         * only after the damaged page. Only one chunk of a stretch can be read at a time.
+         * Hands over its dictionary page and its data pages, and returns how many of its entries have no value. It fails
+         * on any damage that decoding finds, though perhaps only after the damaged page.
          *
-         * @param values gets all the values of a flat column, some rows at a time
+         * @param values gets each value that occurs at least once, and no others. It gets no nulls.
          */
-        void forEachPage(Consumer<Page> pages, ObjIntConsumer<Column> values);
+        long forEachPage(Consumer<Page> pages, ObjIntConsumer<Column> values);
+
+        /** Hands over the entries of the first {@code count} rows, which ascend and count from the group's first. */
+        void pick(int[] rows, int count, Entries target);
     }
 
     /** It is valid only while it is handed over. */
@@ -72,5 +83,39 @@ public interface InputChunks extends StoredRows.Files {
         ByteBuffer compressed();
 
         ByteBuffer decompressed();
+    }
+
+    /**
+     * Takes a chunk's entries in blocks, each valid only during its call. All blocks of ids come first, and those of
+     * values begin with a row.
+     */
+    interface Entries {
+        /**
+         * @param ids one for each entry that has a value
+         * @param dictionarySize how many distinct ids there have been so far. They count from zero.
+         */
+        void addIds(Levels levels, int[] ids, int count, int dictionarySize);
+
+        /** @param values has a row for each entry, as in a batch */
+        void addValues(Levels levels, Column values);
+
+        /** Takes the values of the next ids, after all the blocks. */
+        void addToDictionary(Column values, int count);
+    }
+
+    /**
+     * The levels that some entries have in a result.
+     *
+     * @param repetitions null outside a list
+     * @param definitions may be null outside a list, if each entry has a value
+     */
+    record Levels(int entries, int[] repetitions, int[] definitions) {
+        public Levels part(int from, int count) {
+            return new Levels(count, part(repetitions, from, count), part(definitions, from, count));
+        }
+
+        private static int[] part(int[] levels, int from, int count) {
+            return levels == null || from == 0 ? levels : Arrays.copyOfRange(levels, from, from + count);
+        }
     }
 }

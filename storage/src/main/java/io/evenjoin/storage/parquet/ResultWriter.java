@@ -29,6 +29,9 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
     private final Runnable closePool;
     private final LongPredicate moreMemory;
 
+    /** Null until the first stored pairs. */
+    private CopyingWriter copying;
+
     public ResultWriter(ResultLayout layout, FileSource files) {
         this(layout, files, layout.limits());
     }
@@ -79,7 +82,9 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
     @Override
     public void accept(OutputBatch output) {
         if (output instanceof StoredPairs stored) {
-            stored.expand(new CopyingWriter(groups, files, moreMemory).write(stored), rows::write);
+            copying = copying == null ? new CopyingWriter(groups, files, moreMemory) : copying;
+            StoredPairs inFiles = stored.inFiles();
+            inFiles.expand(copying.write(inFiles), rows::write);
         } else {
             rows.write(output);
         }

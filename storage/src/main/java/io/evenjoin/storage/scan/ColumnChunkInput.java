@@ -89,6 +89,11 @@ final class ColumnChunkInput extends InputStream {
         return buffer.bytes().length;
     }
 
+    /** Where the next byte is. */
+    long filePosition() {
+        return nextFilePosition - (limit - position);
+    }
+
     long remainingBytes() {
         return limit - position + unfetchedBytes;
     }

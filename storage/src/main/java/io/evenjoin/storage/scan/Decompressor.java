@@ -19,11 +19,21 @@ final class Decompressor implements AutoCloseable {
     private static final int GZIP_BUFFER_BYTES = 16 << 10;
 
     private final Configuration hadoop;
+    private HeldPages heldPages = HeldPages.NONE;
     private ZstdDecompressCtx zstd;
     private CodecFactory otherCodecs;
 
     Decompressor(Configuration hadoop) {
         this.hadoop = hadoop;
+    }
+
+    /** The pages that other readers of the task have decompressed, or will need. */
+    HeldPages heldPages() {
+        return heldPages;
+    }
+
+    void share(HeldPages pages) {
+        heldPages = pages;
     }
 
     /**

@@ -12,6 +12,15 @@ final class DictionaryDecoder implements Decoder {
         indexes = new RleBitPackingDecoder(page, (int) page.readNumber(1));
     }
 
+    DecodedDictionary dictionary() {
+        return dictionary;
+    }
+
+    /** Reads the indexes themselves. The caller must check them. */
+    void readIds(long[] ids, int count) {
+        indexes.read(ids, count);
+    }
+
     @Override
     public void read(long[] values, int count) {
         dictionary.prepareFor(count);

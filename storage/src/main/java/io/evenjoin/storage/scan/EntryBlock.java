@@ -50,6 +50,16 @@ final class EntryBlock {
 
     /** Decodes the next block, unless the chunk has ended. */
     boolean advance() {
+        if (!advanceLevels()) {
+            return false;
+        }
+        decoder.read(values, valueCount);
+        conversion.apply(values, valueCount, decoder);
+        return true;
+    }
+
+    /** The same, but the caller must read the block's {@link #valueCount} {@link #storedValues} itself. */
+    boolean advanceLevels() {
         if (entriesLeft == 0) {
             MalformedFileException.check(rowsLeft == 0, "a list has fewer rows than its row group");
             return false;
@@ -62,8 +72,6 @@ final class EntryBlock {
         entries = decoder.limit(Math.min(leftInPage, headers.length));
         readRepetitions();
         readDefinitions();
-        decoder.read(values, valueCount);
-        conversion.apply(values, valueCount, decoder);
         leftInPage -= entries;
         entriesLeft -= entries;
         rowsLeft -= rows;
@@ -74,6 +82,18 @@ final class EntryBlock {
                                 || page.repetitions().isInsideRepeatedRun()),
                 "a page has more levels than rows");
         return true;
+    }
+
+    Decoder storedValues() {
+        return page.values();
+    }
+
+    int valueCount() {
+        return valueCount;
+    }
+
+    EntryFormat format() {
+        return format;
     }
 
     int entries() {

@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Volume;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.zip.CRC32;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.format.ColumnMetaData;
@@ -36,6 +37,12 @@ final class PageReader implements Pages, AutoCloseable {
     private long dataPages;
     private StreamingDecoder stream;
     private Observer observer;
+    private int dictionaryPages;
+
+    // Where the latest header began and how long it was, and its page if that is held.
+    private long headerPosition;
+    private int headerBytes;
+    private HeldPages.Page held;
 
     /** Sees each dictionary page and each data page of version 1 before it is decoded. */
     interface Observer {
@@ -102,6 +109,7 @@ final class PageReader implements Pages, AutoCloseable {
         this.column = column;
         this.chunk = chunk;
         dataPages = 0;
+        dictionaryPages = 0;
         rowsLeft = chunk.getNum_values();
         input.open(file, Footer.startOf(chunk), chunk.getTotal_compressed_size());
     }
@@ -117,6 +125,7 @@ final class PageReader implements Pages, AutoCloseable {
             PageHeader header = nextHeader();
             int rows = takeRows(header);
             if (header.getType() == PageType.DICTIONARY_PAGE) {
+                dictionaryPages++;
                 readDictionary(header);
             } else if (rowsSkipped + rows <= rowsAhead) {
                 input.skip(header.getCompressed_page_size());
@@ -179,6 +188,11 @@ final class PageReader implements Pages, AutoCloseable {
                 + dictionary.heldBytes();
     }
 
+    /** How many the open chunk has had so far. */
+    int dictionaryPages() {
+        return dictionaryPages;
+    }
+
     /** Gives up the memory of the latest page's values, but not of its levels. */
     void releaseValues() {
         buffer.release();
@@ -225,7 +239,14 @@ final class PageReader implements Pages, AutoCloseable {
     }
 
     private PageHeader nextHeader() {
+        headerPosition = input.filePosition();
+        held = decompressor.heldPages().at(headerPosition);
+        if (held != null) {
+            input.skip(held.headerBytes());
+            return held.header();
+        }
         PageHeader header = Thrift.read(new PageHeader(), input, input.remainingBytes(), "a page's header");
+        headerBytes = (int) (input.filePosition() - headerPosition);
         int length = header.getUncompressed_page_size();
         long maxBytes = Math.min(
                 chunk.getTotal_uncompressed_size(),
@@ -253,7 +274,11 @@ final class PageReader implements Pages, AutoCloseable {
     }
 
     private void readDictionary(PageHeader header) {
-        ByteCursor page = content(header, dictionary.reserve(header.getUncompressed_page_size()));
+        ByteCursor page = dictionary.reserve(header.getUncompressed_page_size());
+        ByteCursor content = content(header, page::fork);
+        if (held != null) {
+            System.arraycopy(content.bytes(), 0, page.bytes(), 0, content.remaining());
+        }
         dictionary.read(column, page, header.getDictionary_page_header().getNum_values());
     }
 
@@ -262,7 +287,7 @@ final class PageReader implements Pages, AutoCloseable {
      */
     private Page version1(PageHeader header, long rowsSkipped) {
         DataPageHeader data = header.getData_page_header();
-        ByteCursor page = content(header, buffer.reserve(header.getUncompressed_page_size()));
+        ByteCursor page = content(header, () -> buffer.reserve(header.getUncompressed_page_size()));
         MalformedFileException.check(hasRleLevels(data), "its repetition or definition levels are not RLE-encoded");
         ByteCursor repetitions = isRepeated() ? repetitionBuffer.copy(page, page.readInt()) : null;
         ByteCursor levels = levelBuffer.copy(page, allowsNulls() ? page.readInt() : 0);
@@ -276,7 +301,7 @@ final class PageReader implements Pages, AutoCloseable {
 
     /** A page with a checksum is read whole, since its values may be used only once that has been checked. */
     private boolean isStreamed(PageHeader header) {
-        return header.getUncompressed_page_size() > OVERSIZED_BYTES
+        return header.getUncompressed_page_size() > decompressor.heldPages().maxWholePageBytes()
                 && header.getType() == PageType.DATA_PAGE
                 && !header.isSetCrc()
                 && chunk.getCodec() == CompressionCodec.ZSTD
@@ -301,17 +326,10 @@ final class PageReader implements Pages, AutoCloseable {
     private Page version2(PageHeader header, long rowsSkipped) {
         MalformedFileException.check(observer == null, "its pages are of different versions");
         DataPageHeaderV2 data = header.getData_page_header_v2();
-        ByteCursor body = body(header);
-        ByteCursor repetitions = repetitionBuffer.copy(body, data.getRepetition_levels_byte_length());
-        ByteCursor levels = levelBuffer.copy(body, data.getDefinition_levels_byte_length());
-        int length = header.getUncompressed_page_size() - data.getRepetition_levels_byte_length() - levels.remaining();
-        ByteCursor values = buffer.reserve(length);
-        decompressor.decompress(
-                data.isIs_compressed() ? chunk.getCodec() : CompressionCodec.UNCOMPRESSED,
-                body,
-                values.bytes(),
-                length);
-        input.trim();
+        ByteCursor page = content(header, () -> buffer.reserve(header.getUncompressed_page_size()));
+        ByteCursor values = page.slice(page.remaining() - levelBytes(data));
+        ByteCursor repetitions = repetitionBuffer.copy(page, data.getRepetition_levels_byte_length());
+        ByteCursor levels = levelBuffer.copy(page, data.getDefinition_levels_byte_length());
         return page(header, rowsSkipped, repetitions, levels, data.getEncoding(), values);
     }
 
@@ -345,14 +363,46 @@ final class PageReader implements Pages, AutoCloseable {
         return body;
     }
 
-    private ByteCursor content(PageHeader header, ByteCursor target) {
+    /** @param ownRoom is used unless the page is held for other readers too */
+    private ByteCursor content(PageHeader header, Supplier<ByteCursor> ownRoom) {
+        if (held != null && observer == null) {
+            input.skip(header.getCompressed_page_size());
+            return held.content();
+        }
         ByteCursor body = body(header);
-        decompressor.decompress(chunk.getCodec(), body, target.bytes(), target.remaining());
+        boolean isFilled = held != null;
+        held = isFilled ? held : decompressor.heldPages().add(headerPosition, header, headerBytes);
+        ByteCursor target = held == null ? ownRoom.get() : held.content();
+        if (!isFilled) {
+            decompress(header, body.fork(), target);
+        }
         if (observer != null) {
             observer.accept(header, body, target);
         }
         input.trim();
         return target;
+    }
+
+    /** In a page of version 2, it puts the levels after the values. */
+    private void decompress(PageHeader header, ByteCursor body, ByteCursor target) {
+        if (header.getType() != PageType.DATA_PAGE_V2) {
+            decompressor.decompress(chunk.getCodec(), body, target.bytes(), target.remaining());
+            return;
+        }
+        DataPageHeaderV2 data = header.getData_page_header_v2();
+        int levels = body.advance(levelBytes(data));
+        int length = target.remaining() - levelBytes(data);
+        MalformedFileException.check(length >= 0, "a page has a negative length");
+        decompressor.decompress(
+                data.isIs_compressed() ? chunk.getCodec() : CompressionCodec.UNCOMPRESSED,
+                body,
+                target.bytes(),
+                length);
+        System.arraycopy(body.bytes(), levels, target.bytes(), length, levelBytes(data));
+    }
+
+    private static int levelBytes(DataPageHeaderV2 data) {
+        return Math.addExact(data.getRepetition_levels_byte_length(), data.getDefinition_levels_byte_length());
     }
 
     private boolean allowsNulls() {

@@ -75,6 +75,11 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
         prefetchBytes = bytes;
     }
 
+    /** Shares pages with the other readers of a slice. Its ranges must all lie in that slice's file. */
+    public void share(HeldPages pages) {
+        decompressor.share(pages);
+    }
+
     @Override
     public boolean hasNext() {
         return leftInSplit > 0;
@@ -205,12 +210,18 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
         }
         file.announce(
                 () -> range.groupsAmong(footer.rowGroups()).stream()
-                        .map(group -> List.of(early.spans(group), late.spans(group)))
+                        .map(group -> List.of(toFetch(early, group), toFetch(late, group)))
                         .toList(),
                 prefetchBytes);
         groups = footer.rowGroups().iterator();
         rowsToSkip = range.fromRow();
         leftInRange = range.rows();
+    }
+
+    private List<ByteSpan> toFetch(ColumnSet columns, RowGroup group) {
+        return columns.spans(group).stream()
+                .filter(chunk -> !decompressor.heldPages().hasAll(chunk))
+                .toList();
     }
 
     private void openFile(RowRange range) {

@@ -2,7 +2,6 @@ package io.evenjoin.storage.scan;
 
 import com.github.luben.zstd.Zstd;
 import io.evenjoin.core.batch.Column;
-import io.evenjoin.storage.nested.EntryFormat;
 import io.evenjoin.storage.parquet.InputChunks;
 import io.evenjoin.storage.scan.StoredRanges.StoredChunk;
 import java.io.ByteArrayOutputStream;
@@ -19,50 +18,60 @@ import org.apache.parquet.format.PageType;
 import org.xerial.snappy.Snappy;
 
 /**
- * Reads one file's pages for a writer that copies them. The usual decoder reads each chunk, and
- * the writer gets the pages that it has fetched. Checksums cannot replace that: they cover neither a page's header nor
- * the footer, which say what its bytes mean.
+ * Reads one file's pages for a writer that copies or thins them. Each level, id and length of a copied chunk is checked,
+ * and the writer gets the pages that were fetched for that. Checksums cannot replace it: they cover neither a page's
+ * header nor the footer, which say what its bytes mean.
  */
 final class StoredPages implements AutoCloseable {
     /** DuckDB pads each bit-packed run to this many values, and no known writer to more. */
     private static final int LONGEST_PADDED_RUN = 256;
 
-    private static final int WINDOW_ROWS = 1024;
-    private static final int MAX_TAKEN_BYTES = 1 << 20;
-
     private final InputParquetFile file;
     private final Decompressor decompressor;
     private final PageReader reader;
-    private final Presence presence = new Presence(WINDOW_ROWS);
+    private final ChunkWalker walker;
     private final PageBuffer buffer = new PageBuffer();
+
+    /** A failure to write says nothing about the input. */
+    private boolean isWriting;
 
     StoredPages(InputParquetFile file, Decompressor decompressor) {
         this.file = file;
         this.decompressor = decompressor;
         reader = new PageReader(decompressor);
+        walker = new ChunkWalker(file, reader);
     }
 
     boolean beginsWithVersion1(ColumnMetaData other) {
-        return file.hasVersion1Pages(() -> {
-            reader.open(file, null, other);
-            return reader.firstDataPageType() == PageType.DATA_PAGE;
-        });
+        try {
+            return file.hasVersion1Pages(() -> {
+                reader.open(file, null, other);
+                return reader.firstDataPageType() == PageType.DATA_PAGE;
+            });
+        } catch (RuntimeException failure) {
+            throw file.explain(failure);
+        }
     }
 
     /** See {@link InputChunks.Chunk#forEachPage}. */
-    void read(StoredChunk chunk, Consumer<InputChunks.Page> pages, ObjIntConsumer<Column> values) {
-        Handover handover = new Handover(chunk, pages);
+    long read(StoredChunk chunk, Consumer<InputChunks.Page> pages, ObjIntConsumer<Column> values) {
         try {
-            reader.observe(handover);
-            if (chunk.column().isRepeated()) {
-                decodeEntries(chunk);
-            } else {
-                decodeRows(chunk, values);
-            }
+            reader.observe(new Handover(chunk, pages));
+            long nulls = walker.check(chunk, values);
             reader.skipStream();
+            return nulls;
         } catch (RuntimeException failure) {
-            // A failure to write says nothing about the input.
-            throw handover.isWriting ? failure : file.explain(failure);
+            throw isWriting ? failure : file.explain(failure);
+        }
+    }
+
+    /** See {@link InputChunks.Chunk#pick}. */
+    void pick(StoredChunk chunk, int[] rows, int count, InputChunks.Entries target) {
+        try {
+            reader.observe(null);
+            walker.pick(chunk, rows, count, target);
+        } catch (RuntimeException failure) {
+            throw file.explain(failure);
         }
     }
 
@@ -73,41 +82,11 @@ final class StoredPages implements AutoCloseable {
         decompressor.close();
     }
 
-    private void decodeRows(StoredChunk chunk, ObjIntConsumer<Column> values) {
-        ColumnReader column = new ColumnReader(chunk.column().with(null), WINDOW_ROWS, reader, presence);
-        column.open(file, chunk.source(), chunk.group());
-        for (long left = chunk.group().getNum_rows(); left > 0; ) {
-            int rows = column.nextWindowRows(left);
-            column.decode(rows, null, rows);
-            int step = column.valueBytes(0, rows) <= MAX_TAKEN_BYTES ? rows : 1;
-            for (int row = 0; chunk.isFlat() && row < rows; row += step) {
-                values.accept(column.take(row, row + step), step);
-            }
-            left -= rows;
-        }
-    }
-
-    /** Putting a list's entries together as rows would check nothing more. */
-    private void decodeEntries(StoredChunk chunk) {
-        StoredLeaf leaf = chunk.source().leaf();
-        int maxRepetition = leaf.path().maxRepetition();
-        reader.open(file, chunk.source().element(), chunk.metadata(), maxRepetition, leaf.maxDefinition());
-        EntryBlock block = new EntryBlock(
-                reader,
-                leaf,
-                new EntryFormat(maxRepetition, leaf.path().maxDefinition()),
-                chunk.metadata().getNum_values(),
-                chunk.group().getNum_rows());
-        while (block.advance()) {
-            // Each block checks itself.
-        }
-    }
-
     private final class Handover implements PageReader.Observer, InputChunks.Page {
         private final ColumnMetaData chunk;
         private final PaddedRuns runs;
         private final Consumer<InputChunks.Page> writer;
-        private boolean isWriting;
+
         private PageHeader header;
         private ByteCursor body;
         private ByteCursor content;

@@ -5,19 +5,24 @@ import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Gatherer;
 import io.evenjoin.core.batch.RowSelector;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.StoredRows;
 import io.evenjoin.core.filter.KeyedRows;
 import io.evenjoin.core.filter.KeysFirstPlan;
 import io.evenjoin.core.filter.PartnerTest;
 import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.key.Key;
+import io.evenjoin.core.result.StoredPairs;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.spark.execution.ledger.MapperOutput;
 import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.split.KeySelector;
+import io.evenjoin.spark.execution.split.StoredScan;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.SideLayout;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToIntBiFunction;
 import org.apache.spark.TaskContext;
 
@@ -45,12 +50,23 @@ final class TestedRows {
         keyed = new KeyedRows(plan.cellBits());
     }
 
-    Iterator<Batch> kept(MapperOutput<?> output, TaskContext context) {
+    /** @param bytes see {@link StoredScan} */
+    Iterator<Batch> kept(MapperOutput<?> output, double bytes, TaskContext context) {
         if (plan.tested().on(side) && UnroutedRows.arePaddedByMappers(spec, side)) {
             MapperOutput<?>.Attempt padding = output.open(spec, side, context);
-            return Iterators.thenRun(
-                    Iterators.map(complete(source.all(), context), batch -> padOthers(batch, padding)),
-                    padding::finish);
+            Iterator<Batch> routed = new StoredScan(source, output.copyPolicy(), bytes)
+                    .toRoute(
+                            side,
+                            layout,
+                            spec.tuning(),
+                            (slice, rowBytes) -> Optional.of(padOthers(slice, rowBytes, padding)),
+                            part -> Iterators.map(
+                                    InputScan.withComputed(part.all(), layout, spec.tuning(), context),
+                                    batch -> padOthers(batch, padding)));
+            return Iterators.thenRun(routed, () -> {
+                test.end();
+                padding.finish();
+            });
         }
         if (plan.tested().on(side)) {
             return complete(source.select(new Selector(test::selectKept, ranges())), context);
@@ -95,6 +111,18 @@ final class TestedRows {
         padding.pad(batch, positions, test.listRejected(keyed, positions));
         seen += batch.rows();
         leftOut += batch.rows() - count;
+        return kept;
+    }
+
+    /** The same for rows that stay in their file. */
+    private BitSet padOthers(StoredRows slice, double rowBytes, MapperOutput<?>.Attempt padding) {
+        BitSet kept = slice.select(new Selector(test::selectKept, List.of()));
+        BitSet others = (BitSet) kept.clone();
+        others.flip(0, Math.toIntExact(slice.rows()));
+        slice.files().expectAnotherRead(!kept.isEmpty());
+        if (!others.isEmpty()) {
+            padding.accept(StoredPairs.padded(spec, side, slice, others, rowBytes * others.cardinality()));
+        }
         return kept;
     }
 

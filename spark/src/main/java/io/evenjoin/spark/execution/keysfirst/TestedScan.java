@@ -82,10 +82,11 @@ final class TestedScan implements RoutedInput {
     public InputScan kept() {
         CollectionAccumulator<Tally> shipped = tallies;
         MapperOutput<?> padding = output;
+        double[] bytes = whole.scanned().stream().mapToDouble(Volume::bytes).toArray();
         RDD<Rows> partitions = new MappedRdd<>(tested, (own, context) -> {
             TestedRows rows = own.next();
             Iterator<Batch> batches = Iterators.thenRun(
-                    rows.kept(padding, context),
+                    rows.kept(padding, bytes[context.partitionId()], context),
                     () -> shipped.add(
                             new Tally(context.partitionId(), rows.seen(), rows.leftOut(), rows.keptChecksum())));
             return List.of(new Rows(rows.side(), batches)).iterator();

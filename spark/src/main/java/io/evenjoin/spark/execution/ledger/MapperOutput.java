@@ -8,6 +8,7 @@ import io.evenjoin.core.filter.UnroutedRows.Padded;
 import io.evenjoin.core.join.PaddedBatches;
 import io.evenjoin.core.progress.FinishedSplits;
 import io.evenjoin.core.result.Candidates;
+import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.spec.JoinSpec;
@@ -104,6 +105,10 @@ public final class MapperOutput<R> implements Serializable {
 
     public List<Padded> written() {
         return winners().values().stream().map(Written::padded).toList();
+    }
+
+    public CopyPolicy copyPolicy() {
+        return sinks.copyPolicy();
     }
 
     public Attempt open(JoinSpec spec, Side side, TaskContext context) {

@@ -28,6 +28,7 @@ import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.side.JoinInput;
 import io.evenjoin.spark.execution.side.JoinInput.Coverage;
 import io.evenjoin.spark.execution.side.SideCopy;
+import io.evenjoin.spark.execution.split.StoredScan;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.stage.MappedRdd;
@@ -141,9 +142,12 @@ public final class StreamedJoin implements AutoCloseable {
         this.choice = choice;
         streamed = choice.plan().streamed();
         int fewestSplits = choice.workers() == 1 ? 1 : StreamLoads.MIN_SPLITS_PER_WORKER * choice.workers();
-        boolean mayPay =
-                ofSinks.mode() == CopyPolicy.Mode.ALWAYS || choice.plan().keepsEveryRow(spec.type());
-        copying = mayPay && !inputs.on(streamed).isFiltered() ? ofSinks : CopyPolicy.NEVER;
+        boolean mayPay = ofSinks.mode() == CopyPolicy.Mode.ALWAYS
+                || CopyPolicy.areEnough(choice.plan().keptShare(spec.type()), 1);
+        copying = mayPay ? ofSinks : CopyPolicy.NEVER;
+        boolean mayCopyWhole = copying.allows(streamed)
+                && !inputs.on(streamed).isFiltered()
+                && (ofSinks.mode() == CopyPolicy.Mode.ALWAYS || choice.plan().keepsEveryRow(spec.type()));
         int tasks = inputs.on(streamed)
                 .sizesByPartition(spec.tuning())
                 .map(List::size)
@@ -152,7 +156,7 @@ public final class StreamedJoin implements AutoCloseable {
                 .withCores(Math.max(fewestSplits, spec.tuning().cores()))
                 .withScannedPerRouted(choice.plan()
                         .scannedPerRouted(spec.type(), tasks / spec.tuning().cores()));
-        scanSpec = spec.with(copying.allows(streamed) ? ofScan.withWholeRowGroups() : ofScan);
+        scanSpec = spec.with(mayCopyWhole ? ofScan.withWholeRowGroups() : ofScan);
         Side built = streamed.other();
         builtSide = InputScan.of(built, inputs.on(built), operands.layouts().on(built), spec);
         tables = ExecutorTables.of(spec, choice.plan(), builtSide.partitions());
@@ -263,7 +267,7 @@ public final class StreamedJoin implements AutoCloseable {
         return new MappedRdd<>(
                 splits,
                 (source, context) -> List.<BatchSource>of(
-                                new StreamedSplit.Copyable(source.next(), policy, bytes[context.partitionId()]))
+                                new StoredScan(source.next(), policy, bytes[context.partitionId()]))
                         .iterator());
     }
 

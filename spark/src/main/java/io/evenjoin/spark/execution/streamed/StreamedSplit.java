@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.RowSelector;
 import io.evenjoin.core.batch.StoredRows;
+import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.OutputBatch;
@@ -16,18 +17,17 @@ import io.evenjoin.core.stream.StreamPlan;
 import io.evenjoin.core.stream.StreamedRows;
 import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.split.KeySelector;
-import io.evenjoin.spark.failure.RetryPolicy;
+import io.evenjoin.spark.execution.split.StoredScan;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
-import io.evenjoin.spark.shim.TaskCounters;
 import io.evenjoin.spark.shim.TaskMemory;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.apache.spark.TaskContext;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -38,21 +38,18 @@ final class StreamedSplit {
     private final SideLayout layout;
     private final SharedTable table;
     private final Operands operands;
-    private StreamJoin join;
+    private final PairFilter filter;
+
+    /** Joins the rows that are decoded. */
+    private final StreamJoin join;
+
+    // What the other rows have given.
+    private final RoaringBitmap storedMatches = new RoaringBitmap();
+    private long storedPairs;
+    private long storedUnpaired;
+
     private long readRows;
     private long routedRows;
-
-    /**
-     * A split whose column chunks the sink may copy.
-     *
-     * @param bytes its size as batches, which a task cannot measure if it does not decode it
-     */
-    record Copyable(BatchSource source, CopyPolicy policy, double bytes) implements BatchSource {
-        @Override
-        public Iterator<Batch> all() {
-            return source.all();
-        }
-    }
 
     StreamedSplit(JoinSpec spec, StreamPlan plan, Operands operands, SharedTable table) {
         this.spec = spec;
@@ -60,42 +57,40 @@ final class StreamedSplit {
         this.table = table;
         this.operands = operands;
         layout = operands.layouts().on(plan.streamed());
-        join = new StreamJoin(spec, operands.filter(), table);
+        filter = operands.filter();
+        join = new StreamJoin(spec, filter, table);
     }
 
     /** Returns the rows to route. */
     Iterator<Batch> join(BatchSource source, Consumer<OutputBatch> output, TaskContext context) {
-        if (!(source instanceof Copyable copying)) {
+        if (!(source instanceof StoredScan scan)) {
             return joinDecoded(source, output, context);
         }
-        return copying.source()
-                .stored()
-                .filter(rows -> StoredJoin.fits(rows.files().rows(), spec.tuning()))
-                .map(rows -> layout.withComputed(rows, spec.tuning().batchRows()))
-                .flatMap(rows -> joinStored(rows, copying, output, context))
-                .orElseGet(() -> joinDecoded(copying.source(), output, context));
+        TaskMemory further = TaskMemory.reserve(context, 0);
+        return scan.toRoute(
+                plan.streamed(),
+                layout,
+                spec.tuning(),
+                (slice, rowBytes) -> {
+                    further.growTo(StoredJoin.furtherBytes(slice.rows(), spec.tuning()));
+                    return joinStored(slice, scan.policy().mode(), rowBytes, output);
+                },
+                part -> joinDecoded(part, output, context));
     }
 
-    /** Joins the whole split at once. Returns nothing, and has then emitted nothing, if its chunks are not worth copying. */
-    private Optional<Iterator<Batch>> joinStored(
-            StoredRows rows, Copyable copying, Consumer<OutputBatch> output, TaskContext context) {
-        RetryPolicy.delayFailureOnMissingInput(context);
-        LongConsumer metrics = TaskCounters.inputCounter(context);
-        if (!copying.policy().test().wants(plan.streamed(), rows)) {
+    /** See {@link StoredScan.Straight}. */
+    private Optional<BitSet> joinStored(
+            StoredRows slice, CopyPolicy.Mode mode, double rowBytes, Consumer<OutputBatch> output) {
+        StoredJoin stored = new StoredJoin(spec, filter, Both.of(operands::testedColumns), table, slice, output);
+        if (!stored.join(mode, rowBytes)) {
             return Optional.empty();
         }
-        try (TaskMemory unused =
-                TaskMemory.reserve(context, StoredJoin.memoryBytes(rows.files().rows(), spec.tuning()))) {
-            StoredJoin stored =
-                    new StoredJoin(spec, operands.filter(), Both.of(operands::testedColumns), table, rows, output);
-            if (!stored.join(copying.policy().mode(), copying.bytes())) {
-                return Optional.empty();
-            }
-            join = stored.counted();
-            readRows = rows.files().rows();
-            routedRows = stored.routedRows().cardinality();
-            return Optional.of(Iterators.thenRun(rows.read(stored.routedRows()), () -> metrics.accept(readRows)));
-        }
+        storedMatches.or(stored.counted().tableMatches());
+        storedPairs += stored.counted().pairs();
+        storedUnpaired += stored.counted().unpaired();
+        readRows += slice.rows();
+        routedRows += stored.routedRows().cardinality();
+        return Optional.of(stored.routedRows());
     }
 
     private Iterator<Batch> joinDecoded(BatchSource source, Consumer<OutputBatch> output, TaskContext context) {
@@ -111,7 +106,7 @@ final class StreamedSplit {
     }
 
     RoaringBitmap tableMatches() {
-        return join.tableMatches();
+        return RoaringBitmap.or(join.tableMatches(), storedMatches);
     }
 
     StreamedRows counts(int mapper, long tableMatches) {
@@ -119,8 +114,8 @@ final class StreamedSplit {
                 mapper,
                 readRows,
                 Both.of(side -> side == plan.built() ? 0 : routedRows),
-                join.pairs(),
-                join.unpaired(),
+                join.pairs() + storedPairs,
+                join.unpaired() + storedUnpaired,
                 tableMatches);
     }
 

@@ -1,6 +1,8 @@
 package io.evenjoin.spark.execution.task;
 
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.result.CopyPolicy;
+import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.spark.execution.output.SinkFactory;
@@ -67,11 +69,20 @@ public final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
     /** Puts the projection in front of each sink, within the sink's memory. */
     public static <R> SinkFactory<Projected<R>> before(
             SinkFactory<R> sinks, ProjectionPlan projection, int firstTask, int batchRows) {
-        return (attempt, memoryBytes) -> {
-            long granted = TaskMemory.reserve(TaskContext.get(), Math.min(projection.memoryBytes(), memoryBytes / 2))
-                    .getUsed();
-            int task = firstTask + TaskContext.getPartitionId();
-            return projection.before(sinks.open(attempt, memoryBytes - granted), task, batchRows, granted);
+        return new SinkFactory<>() {
+            @Override
+            public OutputSink<Projected<R>> open(String attempt, long memoryBytes) {
+                long granted = TaskMemory.reserve(
+                                TaskContext.get(), Math.min(projection.memoryBytes(), memoryBytes / 2))
+                        .getUsed();
+                int task = firstTask + TaskContext.getPartitionId();
+                return projection.before(sinks.open(attempt, memoryBytes - granted), task, batchRows, granted);
+            }
+
+            @Override
+            public CopyPolicy copyPolicy() {
+                return projection.before(sinks.copyPolicy());
+            }
         };
     }
 }

@@ -1,0 +1,138 @@
+package io.evenjoin.storage.scan;
+
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.storage.parquet.InputChunks.Entries;
+import io.evenjoin.storage.parquet.InputChunks.Levels;
+import io.evenjoin.storage.scan.StoredRanges.StoredChunk;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Reads the values of one column chunk after another, a block at a time, and leaves ids as ids. Only the dictionary's
+ * entries that are in use are looked up, once each and at the end.
+ */
+final class ChunkValues {
+    static final int MAX_BLOCK = 2048;
+
+    private static final byte[] NO_BYTES = new byte[BytesColumn.SLACK_BYTES];
+
+    private final PageReader pages;
+    private final long[] values = new long[MAX_BLOCK + 1];
+    private final int[] ids = new int[MAX_BLOCK];
+    private final PickedValues columns = new PickedValues(MAX_BLOCK);
+    private Conversion conversion;
+    private boolean holdsBytes;
+    private int defined;
+    private boolean givesIds;
+
+    /** Null until a page has ids. */
+    private UsedEntries used;
+
+    private Decoder stored;
+    private Decoder converted;
+
+    ChunkValues(PageReader pages) {
+        this.pages = pages;
+    }
+
+    /** @param withIds false if {@link #pick} must look all ids up */
+    void open(StoredChunk chunk, boolean withIds) {
+        StoredLeaf leaf = chunk.source().leaf();
+        conversion = leaf == null ? chunk.source().conversion() : leaf.conversion();
+        holdsBytes = chunk.column().valuesAreBytes();
+        defined = leaf == null ? 1 : leaf.path().maxDefinition();
+        givesIds = withIds;
+        used = null;
+    }
+
+    /** Says which page the next block is in. */
+    void enter(Decoder ofPage) {
+        if (ofPage.equals(stored)) {
+            return;
+        }
+        MalformedFileException.check(pages.dictionaryPages() <= 1, "a column chunk has several dictionaries");
+        stored = ofPage;
+        converted = conversion.decoder(ofPage);
+        if (used == null && ofPage instanceof DictionaryDecoder coded) {
+            used = new UsedEntries(coded.dictionary());
+        }
+    }
+
+    /** Checks the next values, and hands on those that are not in the dictionary. */
+    void check(int count, ObjIntConsumer<Column> target) {
+        if (stored instanceof DictionaryDecoder coded) {
+            coded.readIds(values, count);
+            used.use(values, count);
+        } else {
+            handOn(converted, count, target);
+        }
+    }
+
+    /**
+     * Moves past {@code count} values, and hands on some entries.
+     *
+     * @param positions those in {@code [from, to)}, less the shift, say where the entries' values are among the others
+     */
+    void pick(int count, int[] positions, int from, int to, int shift, Levels levels, Entries target) {
+        if (givesIds && stored instanceof DictionaryDecoder coded) {
+            coded.readIds(values, count);
+            used.renumber(values, positions, from, to, shift, ids);
+            target.addIds(levels, ids, to - from, used.count());
+            return;
+        }
+        converted.read(values, count);
+        if (givesIds && from == to) {
+            target.addIds(levels, ids, 0, used == null ? 0 : used.count());
+        } else if (levels.entries() > 0) {
+            MalformedFileException.check(
+                    !givesIds || levels.repetitions() == null || levels.repetitions()[0] == 0,
+                    "a page is not of the kind that its footer says");
+            givesIds = false;
+            if (to - from < count) {
+                keep(positions, from, to, shift);
+            }
+            handOn(to - from, levels, target);
+        }
+    }
+
+    /** Hands on the dictionary's entries that are in use, by their new ids. */
+    void finish(ObjIntConsumer<Column> target) {
+        if (used != null) {
+            Decoder entries = conversion.decoder(used.entries());
+            for (int left = used.count(); left > 0; left -= MAX_BLOCK) {
+                handOn(entries, Math.min(left, MAX_BLOCK), target);
+            }
+        }
+    }
+
+    private void keep(int[] positions, int from, int to, int shift) {
+        for (int i = from; i < to; i++) {
+            values[i - from] = values[positions[i] - shift];
+        }
+    }
+
+    private void handOn(Decoder decoder, int count, ObjIntConsumer<Column> target) {
+        decoder.read(values, count);
+        conversion.apply(values, count, decoder);
+        columns.handOn(values, count, bytesOf(decoder, count), target);
+    }
+
+    private void handOn(int count, Levels levels, Entries target) {
+        conversion.apply(values, count, converted);
+        int[] done = {0};
+        ObjIntConsumer<Column> withLevels = (column, entries) -> {
+            target.addValues(levels.part(done[0], entries), column);
+            done[0] += entries;
+        };
+        if (count == levels.entries()) {
+            columns.handOn(values, count, bytesOf(converted, count), withLevels);
+        } else {
+            columns.handOn(
+                    values, levels.definitions(), defined, levels.entries(), bytesOf(converted, count), withLevels);
+        }
+    }
+
+    private byte[] bytesOf(Decoder decoder, int count) {
+        return !holdsBytes ? null : count == 0 ? NO_BYTES : decoder.bytes();
+    }
+}
