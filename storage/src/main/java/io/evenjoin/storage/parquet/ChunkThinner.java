@@ -22,8 +22,8 @@ import org.apache.parquet.schema.PrimitiveType;
  * </pre>
  */
 final class ChunkThinner implements InputChunks.Entries {
-    private static final int MAX_PAGE_IDS = 1 << 16;
-    private static final int PAGES_PER_FORM = 16;
+    private static final int MAX_PAGE_IDS = 1 << 17;
+    private static final int PAGES_PER_FORM = 8;
 
     /** A trial may look up every value of its buffer. */
     private static final int TRIAL_ENTRIES = 8192;
@@ -64,13 +64,13 @@ final class ChunkThinner implements InputChunks.Entries {
     }
 
     /** See {@link InputChunks.Chunk#pick}. */
-    ColumnChunk thin(InputChunks.Chunk input, ColumnDescriptor column, int[] rows, int count, PageMemory target) {
+    ColumnChunk thin(InputChunks.Chunk input, ColumnDescriptor column, PickedRows rows, PageMemory target) {
         leaf = leaves.computeIfAbsent(column, this::newLeaf);
         memory = target;
         dictionary = null;
-        rowsLeft = count;
+        rowsLeft = rows.count();
         ids.open(column);
-        input.pick(rows, count, this);
+        input.pick(rows, this);
         encodeIds();
         encodeValues();
         CountCheck.require(rowsLeft, "rows of a column chunk were not picked");
@@ -78,14 +78,16 @@ final class ChunkThinner implements InputChunks.Entries {
     }
 
     @Override
-    public void addIds(Levels levels, int[] source, int count, int dictionarySize) {
-        int cut = ids.entries() < pageIds ? levels.entries() : firstRow(levels);
-        int before = cut == levels.entries() ? count : ids.valuesAmong(levels.definitions(), 0, cut);
-        ids.add(levels.part(0, cut), source, 0, before, dictionarySize);
-        if (cut < levels.entries()) {
+    public IdList addIds(Levels levels) {
+        if (ids.entries() >= pageIds && levels.entries() > 0 && firstRow(levels) == 0) {
             encodeIds();
-            ids.add(levels.part(cut, levels.entries() - cut), source, before, count, dictionarySize);
         }
+        return ids.add(levels);
+    }
+
+    @Override
+    public void setDictionarySize(int size) {
+        ids.setDictionarySize(size);
     }
 
     @Override

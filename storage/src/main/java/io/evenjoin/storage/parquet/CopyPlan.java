@@ -11,12 +11,12 @@ import io.evenjoin.storage.parquet.InputChunks.Group;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -64,7 +64,7 @@ final class CopyPlan {
     private final ResultLayout layout;
     private final WriterLimits limits;
     private final Set<ResultColumn> encodedFields = new HashSet<>();
-    private final Map<Integer, Leaf> straightLeaves = new HashMap<>();
+    private final Map<Integer, Leaf> straightLeaves = new TreeMap<>();
     private final List<Part> parts;
 
     /** @param borrowed see {@link StoredPairs.Borrowed#columns} */
@@ -127,6 +127,15 @@ final class CopyPlan {
         return Optional.ofNullable(straightLeaves.get(leaf)).map(straight -> chunkOf(straight, part));
     }
 
+    /** All those chunks, once each and in the result's order. */
+    List<Chunk> chunks(Part part) {
+        return straightLeaves.values().stream()
+                .mapToInt(Leaf::place)
+                .distinct()
+                .mapToObj(part.group().chunks()::get)
+                .toList();
+    }
+
     /** Whether that chunk is copied. */
     boolean copies(Part part, int leaf) {
         return canCopy(straightLeaves.get(leaf), part);
@@ -145,11 +154,7 @@ final class CopyPlan {
     }
 
     private boolean pays(Part part) {
-        List<Chunk> straight = straightLeaves.values().stream()
-                .mapToInt(Leaf::place)
-                .distinct()
-                .mapToObj(part.group().chunks()::get)
-                .toList();
+        List<Chunk> straight = chunks(part);
         double storedBytes = straight.stream()
                 .mapToDouble(chunk -> chunk.metadata().getTotal_compressed_size())
                 .sum();

@@ -9,7 +9,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.apache.parquet.column.ColumnDescriptor;
 
 /**
@@ -32,7 +31,7 @@ final class CopyingWriter {
     private final List<ColumnDescriptor> leaves;
 
     /** The rows of the open part that occur, from its first. */
-    private final IntList rows = new IntList();
+    private final PickedRows rows = new PickedRows();
 
     /** What the open stretch and the rows take. */
     private long ownBytes;
@@ -88,17 +87,14 @@ final class CopyingWriter {
             return;
         }
         long aheadBytes = stretch.announce(plan.parts().stream()
-                .flatMap(part -> IntStream.range(0, leaves.size())
-                        .boxed()
-                        .flatMap(leaf -> plan.chunk(part, leaf).stream())
-                        .distinct())
+                .flatMap(part -> plan.chunks(part).stream())
                 .toList());
         others.open(pairs, plan);
         for (Part part : plan.parts()) {
             ownBytes = aheadBytes + (long) Integer.BYTES * part.rows();
-            listRows(pairs.present().get(part.firstRow(), part.endRow()).toLongArray(), rows.scratch(part.rows()));
+            rows.set(pairs.present().get(part.firstRow(), part.endRow()));
             PageMemory memory = new PageMemory();
-            others.encode(part, rows.array(), memory).ifPresent(encoded -> {
+            others.encode(part, rows.list(), memory).ifPresent(encoded -> {
                 write(plan, part, encoded, memory.size());
                 left.clear(part.firstRow(), part.endRow());
             });
@@ -126,8 +122,7 @@ final class CopyingWriter {
                         plan.keepsCompression(stored),
                         charge);
             } else {
-                ColumnChunk thinned =
-                        thinner.thin(stored, leaves.get(leaf), rows.array(), part.rows(), copier.memory());
+                ColumnChunk thinned = thinner.thin(stored, leaves.get(leaf), rows, copier.memory());
                 charge.accept(2 * thinned.metadata().getTotal_compressed_size());
                 files.addChunk(thinned);
                 copier.sendIfFull();
@@ -140,13 +135,5 @@ final class CopyingWriter {
     private static Part partOf(Group group, int firstRow, BitSet present) {
         return new Part(
                 group, firstRow, present.get(firstRow, firstRow + group.rows()).cardinality());
-    }
-
-    private static void listRows(long[] words, int[] target) {
-        for (int word = 0, count = 0; word < words.length; word++) {
-            for (long left = words[word]; left != 0; left &= left - 1) {
-                target[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(left);
-            }
-        }
     }
 }

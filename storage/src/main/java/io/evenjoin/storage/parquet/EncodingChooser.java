@@ -103,7 +103,9 @@ final class EncodingChooser {
     /** The same for a chunk that is encoded by itself, and will have about so many buffers with this one. */
     void chooseAlone(ChunkEncoder chunk, int buffers) {
         if (!chunk.keepsOrResumesChoice(false)) {
-            List<Candidate> candidates = new EncodingTrial(chunk, encoder, version2, buffers).run();
+            List<Candidate> candidates = new EncodingTrial(chunk, encoder, version2, buffers)
+                    .doubtingDictionaries()
+                    .run();
             chunk.use(fastestWithinSize(List.of(candidates), nanosPerByte)[0].choice(), false);
         }
     }

@@ -63,6 +63,9 @@ final class EncodingTrial {
     /** A look-up in a larger dictionary misses the CPU's cache. */
     private static final int CACHED_ENTRIES = 16 << 10;
 
+    /** The estimate of a dictionary's size is far too low if a few values are frequent and most are rare. */
+    private static final int MIN_DOUBTED_OCCURRENCES = 4;
+
     /** No dictionary is begun that is expected to grow larger than this. */
     private static final int MAX_ENTRIES = 128 << 10;
 
@@ -110,6 +113,8 @@ final class EncodingTrial {
      */
     private double unseenRepeats;
 
+    private double maxEntries = MAX_ENTRIES;
+
     /** Whether a dictionary was tried, and will stay far smaller than one buffer, whose rows hardly repeat. */
     private boolean hasFewValues;
 
@@ -123,6 +128,12 @@ final class EncodingTrial {
         this.rows = chunk.rows();
         this.buffers = buffers;
         this.bytesWithoutIds = values.areNumbers() ? 0 : values.offsets()[values.count()];
+    }
+
+    /** For values that their input has without a dictionary. Its writer may have found that they hardly repeat. */
+    EncodingTrial doubtingDictionaries() {
+        maxEntries = Math.min(MAX_ENTRIES, (double) buffers * leaf.definedCount() / MIN_DOUBTED_OCCURRENCES);
+        return this;
     }
 
     /** Returns the candidates, of which at least one has a usual encoding. */
@@ -363,7 +374,7 @@ final class EncodingTrial {
         // The values seen once and twice tell how many were not seen (Chao's estimator), and how soon those will come.
         double unseen = 1 + valuesIn[1] * valuesIn[1] / (2 * valuesIn[2] + 0.1);
         double entries = dictionary.entries().count() - unseen * Math.expm1(-valuesIn[1] * (buffers - 1) / unseen);
-        if (entries > MAX_ENTRIES) {
+        if (entries > maxEntries) {
             return true;
         }
         hasFewValues = entries * MANY_OCCURRENCES < leaf.definedCount()

@@ -11,6 +11,9 @@ import org.apache.parquet.format.Encoding;
 final class IdPage {
     private static final int SAMPLE_ENTRIES = 8192;
 
+    /** Fewer bytes of levels get no Huffman code of their own. */
+    private static final int MIN_CODED_LEVEL_BYTES = 256;
+
     /** The time that a byte of a result is worth, on a local disk and elsewhere. */
     private static final double NANOS_PER_BYTE = Double.parseDouble(System.getProperty("ids.price", "12"));
 
@@ -30,10 +33,11 @@ final class IdPage {
     private final IndexList inOrder = new IndexList();
     private final IntList repetitions = new IntList();
 
-    /** The levels of the first entries. All later ones have a value. */
+    // The levels of the first entries, of a flat column or of any other. All later ones have a value.
+    private final BitList present = new BitList();
     private final IntList definitions = new IntList();
 
-    private final IntList ids = new IntList();
+    private final IdList ids = new IdList();
     private ColumnDescriptor column;
     private int entries;
     private int idBits;
@@ -44,6 +48,7 @@ final class IdPage {
 
     void open(ColumnDescriptor next) {
         column = next;
+        setDictionarySize(0);
     }
 
     int entries() {
@@ -54,28 +59,33 @@ final class IdPage {
         return ids.size() > 0;
     }
 
-    void add(Levels levels, int[] source, int from, int to, int dictionarySize) {
+    /** See {@link InputChunks.Entries#addIds}. */
+    IdList add(Levels levels) {
         if (levels.repetitions() != null) {
             repetitions.addAll(levels.repetitions(), 0, levels.entries());
         }
-        if (to - from < levels.entries()) {
+        if (levels.definitions() != null) {
             definitions.fillUpTo(entries, column.getMaxDefinitionLevel());
             definitions.addAll(levels.definitions(), 0, levels.entries());
+        } else if (levels.present() != null) {
+            present.fillUpTo(entries);
+            present.addAll(levels.present());
         }
-        ids.addAll(source, from, to);
         entries += levels.entries();
-        idBits = RleBitPackingEncoder.bitWidth(Math.max(0, dictionarySize - 1));
+        return ids;
     }
 
-    /** Tries each form on the latest entries, and returns the one whose bytes and time cost least. */
+    void setDictionarySize(int size) {
+        idBits = RleBitPackingEncoder.bitWidth(Math.max(0, size - 1));
+    }
+
+    /** Tries each form on the first entries, and returns the one whose bytes and time cost least. */
     Form cheapestForm() {
         double nanosPerByte = encoder.savesBytes() ? NANOS_PER_REMOTE_BYTE : NANOS_PER_BYTE;
-        int first = Math.max(0, entries - SAMPLE_ENTRIES);
-        int firstId = ids.size() - valuesAmong(definitions(), first, entries);
         Form best = null;
         double least = Double.POSITIVE_INFINITY;
         for (boolean isAligned : aligned(idBits) == idBits ? List.of(false) : List.of(false, true)) {
-            encode(first, firstId, true, isAligned);
+            encode(Math.min(entries, SAMPLE_ENTRIES), true, isAligned);
             for (Effort effort : List.of(Effort.NONE, Effort.KNOWN_MATCHES_AND_HUFFMAN, Effort.SEARCH_AND_HUFFMAN)) {
                 double nanos = effort == Effort.NONE ? 0 : effort.knowsMatches() ? HUFFMAN_NANOS : SEARCH_NANOS;
                 double cost = nanos * body.size()
@@ -95,7 +105,7 @@ final class IdPage {
      * @param hasDictionary false only if there are no ids
      */
     DataPage finish(Form form, boolean hasDictionary, PageMemory memory) {
-        encode(0, 0, hasDictionary, form.isAligned());
+        encode(entries, hasDictionary, form.isAligned());
         Encoding encoding = hasDictionary ? Encoding.RLE_DICTIONARY : Encoding.PLAIN;
         int rows = entries;
         for (int i = 0; i < repetitions.size(); i++) {
@@ -109,53 +119,42 @@ final class IdPage {
                 entries - ids.size());
         repetitions.truncate(0);
         definitions.truncate(0);
-        ids.truncate(0);
+        present.clear();
+        ids.clear();
         entries = 0;
         return page;
     }
 
-    /** How many of some entries have a value. */
-    int valuesAmong(int[] levels, int from, int to) {
-        int values = to - from;
-        for (int i = from; levels != null && i < to; i++) {
-            values -= (levels[i] - column.getMaxDefinitionLevel()) >>> (Integer.SIZE - 1);
-        }
-        return values;
-    }
-
-    /** Null if all entries have a value. */
-    private int[] definitions() {
-        if (ids.size() == entries) {
-            return null;
-        }
-        definitions.fillUpTo(entries, column.getMaxDefinitionLevel());
-        return definitions.array();
-    }
-
-    private void encode(int first, int firstId, boolean hasDictionary, boolean isAligned) {
+    /** Encodes the first entries. Unless those are all, it gives them only about their ids. */
+    private void encode(int count, boolean hasDictionary, boolean isAligned) {
         body.clear();
         ByteList out = body.literals();
+        int defined = column.getMaxDefinitionLevel();
         if (column.getMaxRepetitionLevel() > 0) {
-            rle.writeWithLength(repetitions.array(), range(first, entries), column.getMaxRepetitionLevel(), out);
+            rle.writeWithLength(repetitions.array(), first(count), column.getMaxRepetitionLevel(), out);
         }
-        if (definitions() == null) {
-            RleBitPackingEncoder.writeRunWithLength(column.getMaxDefinitionLevel(), entries - first, out);
+        if (ids.size() == entries) {
+            RleBitPackingEncoder.writeRunWithLength(defined, count, out);
+        } else if (present.size() > 0) {
+            present.fillUpTo(entries);
+            RleBitPackingEncoder.writeBitsWithLength(present.words(), count, out);
         } else {
-            rle.writeWithLength(definitions(), range(first, entries), column.getMaxDefinitionLevel(), out);
+            definitions.fillUpTo(entries, defined);
+            rle.writeWithLength(definitions.array(), first(count), defined, out);
+        }
+        if (out.size() >= MIN_CODED_LEVEL_BYTES) {
             body.startValues();
         }
         if (hasDictionary) {
             int width = isAligned ? aligned(idBits) : idBits;
             out.write(width);
-            if (firstId < ids.size()) {
-                rle.write(ids.array(), range(firstId, ids.size()), width, out);
-            }
+            ids.write((int) ((long) ids.size() * count / entries), width, out);
         }
     }
 
-    private IndexList range(int from, int to) {
+    private IndexList first(int count) {
         inOrder.clear();
-        inOrder.addSpan(encoder.identity(to), from, to, 1);
+        inOrder.addSpan(encoder.identity(count), 0, count, 1);
         return inOrder;
     }
 

@@ -72,8 +72,8 @@ public interface InputChunks extends StoredRows.Files {
          */
         long forEachPage(Consumer<Page> pages, ObjIntConsumer<Column> values);
 
-        /** Hands over the entries of the first {@code count} rows, which ascend and count from the group's first. */
-        void pick(int[] rows, int count, Entries target);
+        /** Hands over the entries of some rows, which count from the group's first. */
+        void pick(PickedRows rows, Entries target);
     }
 
     /** It is valid only while it is handed over. */
@@ -90,11 +90,11 @@ public interface InputChunks extends StoredRows.Files {
      * values begin with a row.
      */
     interface Entries {
-        /**
-         * @param ids one for each entry that has a value
-         * @param dictionarySize how many distinct ids there have been so far. They count from zero.
-         */
-        void addIds(Levels levels, int[] ids, int count, int dictionarySize);
+        /** Returns a list, to which the caller must append an id for each of these entries that has a value. */
+        IdList addIds(Levels levels);
+
+        /** Says how many distinct ids there have been so far. They count from zero. */
+        void setDictionarySize(int size);
 
         /** @param values has a row for each entry, as in a batch */
         void addValues(Levels levels, Column values);
@@ -107,11 +107,25 @@ public interface InputChunks extends StoredRows.Files {
      * The levels that some entries have in a result.
      *
      * @param repetitions null outside a list
-     * @param definitions may be null outside a list, if each entry has a value
+     * @param definitions null in a flat column, and may be so outside a list if each entry has a value
+     * @param present for a flat column, which of its entries have a value. It may be null if all do.
      */
-    record Levels(int entries, int[] repetitions, int[] definitions) {
+    record Levels(int entries, int[] repetitions, int[] definitions, BitList present) {
+        /** Which of the 64 entries from {@code first} on have a value, if some have none. */
+        public long valueBits(int first, int defined) {
+            if (present != null) {
+                return present.words()[first / Long.SIZE];
+            }
+            long bits = 0;
+            for (int i = first; i < Math.min(entries, first + Long.SIZE); i++) {
+                bits |= (long) ((defined - 1 - definitions[i]) >>> (Integer.SIZE - 1)) << i;
+            }
+            return bits;
+        }
+
+        /** For a block of values, whose column has a flat one's nulls. */
         public Levels part(int from, int count) {
-            return new Levels(count, part(repetitions, from, count), part(definitions, from, count));
+            return new Levels(count, part(repetitions, from, count), part(definitions, from, count), null);
         }
 
         private static int[] part(int[] levels, int from, int count) {

@@ -57,9 +57,18 @@ final class RleBitPackingEncoder {
                 keptCount += Long.bitCount(bits);
                 values[word] = bits;
             }
-            writeWords(Math.min(count - from, words * Long.SIZE), out);
+            writeWords(values, 0, Math.min(count - from, words * Long.SIZE), out);
         }
         ones.truncate(keptCount);
+        out.writeLengthAt(lengthAt);
+    }
+
+    /** The same for levels that are already the bits of words. */
+    static void writeBitsWithLength(long[] words, int count, ByteList out) {
+        int lengthAt = out.extend(Integer.BYTES);
+        for (int from = 0; from < count; from += STRETCH * Long.SIZE) {
+            writeWords(words, from / Long.SIZE, Math.min(count - from, STRETCH * Long.SIZE), out);
+        }
         out.writeLengthAt(lengthAt);
     }
 
@@ -115,22 +124,23 @@ final class RleBitPackingEncoder {
         }
     }
 
-    /** Writes the first {@code count} bits of {@link #values}. */
-    private void writeWords(int count, ByteList out) {
+    /** Writes {@code count} bits, from that word on. */
+    private static void writeWords(long[] words, int from, int count, ByteList out) {
         for (int first = 0, end; first * Long.SIZE < count; first = end) {
-            boolean run = isRun(values[first]);
+            long word = words[from + first];
+            boolean run = isRun(word);
             for (end = first + 1;
-                    end * Long.SIZE < count && (run ? values[end] == values[first] : !isRun(values[end])); ) {
+                    end * Long.SIZE < count && (run ? words[from + end] == word : !isRun(words[from + end])); ) {
                 end++;
             }
             int bits = Math.min(count, end * Long.SIZE) - first * Long.SIZE;
             if (run) {
-                writeRun((int) values[first] & 1, bits, 1, out);
+                writeRun((int) word & 1, bits, 1, out);
             } else {
                 int groups = (bits + GROUP - 1) / GROUP;
                 out.writeVarint((long) groups << 1 | 1);
-                for (int word = first; word < end; word++, groups -= Long.BYTES) {
-                    out.writeNumber(values[word], Math.min(Long.BYTES, groups));
+                for (int next = first; next < end; next++, groups -= Long.BYTES) {
+                    out.writeNumber(words[from + next], Math.min(Long.BYTES, groups));
                 }
             }
         }
@@ -257,7 +267,7 @@ final class RleBitPackingEncoder {
         out.truncate(at);
     }
 
-    private static void writeRun(int value, int length, int width, ByteList out) {
+    static void writeRun(int value, int length, int width, ByteList out) {
         out.writeVarint((long) length << 1);
         out.writeNumber(value, valueBytes(width));
     }

@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.storage.parquet.InputChunks.Entries;
 import io.evenjoin.storage.parquet.InputChunks.Levels;
+import io.evenjoin.storage.parquet.PickedRows;
 import io.evenjoin.storage.scan.StoredRanges.StoredChunk;
 import java.util.function.ObjIntConsumer;
 
@@ -17,8 +18,8 @@ final class ChunkValues {
     private static final byte[] NO_BYTES = new byte[BytesColumn.SLACK_BYTES];
 
     private final PageReader pages;
-    private final long[] values = new long[MAX_BLOCK + 1];
-    private final int[] ids = new int[MAX_BLOCK];
+    private final long[] values = new long[MAX_BLOCK];
+
     private final PickedValues columns = new PickedValues(MAX_BLOCK);
     private Conversion conversion;
     private boolean holdsBytes;
@@ -61,7 +62,7 @@ final class ChunkValues {
     /** Checks the next values, and hands on those that are not in the dictionary. */
     void check(int count, ObjIntConsumer<Column> target) {
         if (stored instanceof DictionaryDecoder coded) {
-            coded.readIds(values, count);
+            coded.ids().read(values, count);
             used.use(values, count);
         } else {
             handOn(converted, count, target);
@@ -71,18 +72,18 @@ final class ChunkValues {
     /**
      * Moves past {@code count} values, and hands on some entries.
      *
-     * @param positions those in {@code [from, to)}, less the shift, say where the entries' values are among the others
+     * @param positions those in {@code [from, to)}, less the shift, say where the entries' values are among the others.
+     * They end as those of {@link PickedRows} do.
      */
     void pick(int count, int[] positions, int from, int to, int shift, Levels levels, Entries target) {
         if (givesIds && stored instanceof DictionaryDecoder coded) {
-            coded.readIds(values, count);
-            used.renumber(values, positions, from, to, shift, ids);
-            target.addIds(levels, ids, to - from, used.count());
+            coded.ids().pickIds(count, positions, from, shift, used, target.addIds(levels));
+            target.setDictionarySize(used.count());
             return;
         }
         converted.read(values, count);
         if (givesIds && from == to) {
-            target.addIds(levels, ids, 0, used == null ? 0 : used.count());
+            target.addIds(levels);
         } else if (levels.entries() > 0) {
             MalformedFileException.check(
                     !givesIds || levels.repetitions() == null || levels.repetitions()[0] == 0,
@@ -127,8 +128,7 @@ final class ChunkValues {
         if (count == levels.entries()) {
             columns.handOn(values, count, bytesOf(converted, count), withLevels);
         } else {
-            columns.handOn(
-                    values, levels.definitions(), defined, levels.entries(), bytesOf(converted, count), withLevels);
+            columns.handOn(values, levels, defined, bytesOf(converted, count), withLevels);
         }
     }
 

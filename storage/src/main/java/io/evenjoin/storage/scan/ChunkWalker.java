@@ -4,9 +4,11 @@ import static io.evenjoin.storage.scan.ChunkValues.MAX_BLOCK;
 
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.storage.nested.EntryFormat;
+import io.evenjoin.storage.parquet.BitList;
 import io.evenjoin.storage.parquet.InputChunks;
 import io.evenjoin.storage.parquet.InputChunks.Entries;
 import io.evenjoin.storage.parquet.InputChunks.Levels;
+import io.evenjoin.storage.parquet.PickedRows;
 import io.evenjoin.storage.scan.StoredRanges.StoredChunk;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
@@ -21,7 +23,6 @@ import java.util.function.ObjIntConsumer;
  * </pre>
  */
 final class ChunkWalker {
-    private static final int[] OPTIONAL = {0, 1};
 
     private final InputParquetFile file;
     private final PageReader pages;
@@ -31,7 +32,8 @@ final class ChunkWalker {
     private final int[] isWanted = new int[EntryBlock.MAX_ENTRIES + 1];
     private final int[] repetitions = new int[MAX_BLOCK];
     private final int[] definitions = new int[MAX_BLOCK];
-    private final int[] positions = new int[MAX_BLOCK];
+    private final int[] positions = new int[MAX_BLOCK + PickedRows.SENTINELS];
+    private final BitList present = new BitList();
 
     // Outside a list, the page that is being read.
     private PageReader.Page page;
@@ -71,13 +73,13 @@ final class ChunkWalker {
     }
 
     /** See {@link InputChunks.Chunk#pick}. */
-    void pick(StoredChunk chunk, int[] rows, int count, Entries target) {
+    void pick(StoredChunk chunk, PickedRows rows, Entries target) {
         // Ids must not give way to values in the middle of a row.
         int defined = open(chunk, !chunk.column().isRepeated() || chunk.promisesOnlyIds());
         if (chunk.column().isRepeated()) {
-            pickInLists(chunk, rows, count, target);
+            pickInLists(chunk, rows.list(), target);
         } else {
-            pickRows(chunk, defined, rows, count, target);
+            pickRows(chunk, defined, rows, target);
         }
         values.finish(target::addToDictionary);
         pages.checkCounts();
@@ -98,24 +100,26 @@ final class ChunkWalker {
         return defined;
     }
 
-    private void pickRows(StoredChunk chunk, int defined, int[] rows, int count, Entries target) {
+    private void pickRows(StoredChunk chunk, int defined, PickedRows picked, Entries target) {
         StoredLeaf leaf = chunk.source().leaf();
+        int[] rows = picked.list();
         int next = 0;
         // A page is read to its end, where some damage first shows.
-        for (long row = -chunk.rowsBefore(); next < count || (leftInPage > 0 && row < chunk.rows()); ) {
+        for (long row = -chunk.rowsBefore(); next < picked.count() || (leftInPage > 0 && row < chunk.rows()); ) {
             if (leftInPage == 0) {
                 row += nextPage(rows[next] - row);
             }
             int entries = nextBlock(chunk.rows() - row);
             int shift = Math.toIntExact(row);
-            int end = endOf(rows, next, count, shift + entries);
+            int end = PickedRows.endOf(rows, next, shift + entries);
             if (areAllDefined(defined, entries)) {
-                values.pick(entries, rows, next, end, shift, new Levels(end - next, null, null), target);
+                values.pick(entries, rows, next, end, shift, new Levels(end - next, null, null, null), target);
+            } else if (leaf == null) {
+                pickFlat(picked, shift, entries, target);
             } else {
                 readLevels(defined, entries);
-                int picked = pickLevels(leaf == null ? OPTIONAL : leaf.definitions(), rows, next, end, shift);
-                Levels levels = new Levels(end - next, null, definitions);
-                values.pick(valuesBefore[entries], positions, 0, picked, 0, levels, target);
+                int count = pickLevels(leaf.definitions(), rows, next, end, shift);
+                pickValues(valuesBefore[entries], count, new Levels(end - next, null, definitions, null), target);
             }
             passed(entries);
             row += entries;
@@ -123,14 +127,41 @@ final class ChunkWalker {
         }
     }
 
-    private void pickInLists(StoredChunk chunk, int[] rows, int count, Entries target) {
+    /** Takes 64 levels at a time, and spends nothing on a null. */
+    private void pickFlat(PickedRows rows, int firstRow, int entries, Entries target) {
+        page.levels().readBits(stored, entries);
+        present.clear();
+        int valueCount = 0;
+        int count = 0;
+        for (int first = 0; first < entries; first += Long.SIZE) {
+            long wanted = rows.bitsFrom(firstRow + first) & -1L >>> -Math.min(Long.SIZE, entries - first);
+            long levels = stored[first / Long.SIZE];
+            long picked = 0;
+            for (long left = wanted & levels; left != 0; left &= left - 1) {
+                long before = ~left & (left - 1);
+                positions[count++] = valueCount + Long.bitCount(levels & before);
+                picked |= 1L << Long.bitCount(wanted & before);
+            }
+            present.add(picked, Long.bitCount(wanted));
+            valueCount += Long.bitCount(levels);
+        }
+        pickValues(valueCount, count, new Levels(present.size(), null, null, present), target);
+    }
+
+    /** Picks the values at the first {@code count} {@link #positions}. */
+    private void pickValues(int valueCount, int count, Levels levels, Entries target) {
+        PickedRows.end(positions, count);
+        values.pick(valueCount, positions, 0, count, 0, levels, target);
+    }
+
+    private void pickInLists(StoredChunk chunk, int[] rows, Entries target) {
         EntryBlock block = blocksOf(chunk);
         isWanted[0] = 0;
         int next = 0;
         // The last row has ended only once another has begun.
         for (long row = -chunk.rowsBefore(); row <= chunk.rows() && block.advanceLevels(); row += block.rows()) {
             Arrays.fill(isWanted, 1, block.rows() + 1, 0);
-            for (; next < count && rows[next] < row + block.rows(); next++) {
+            for (; rows[next] < row + block.rows(); next++) {
                 isWanted[(int) (rows[next] - row) + 1] = 1;
             }
             values.enter(block.storedValues());
@@ -156,7 +187,7 @@ final class ChunkWalker {
             picked += isWanted[row] & isValue;
             value += isValue;
         }
-        values.pick(block.valueCount(), positions, 0, picked, 0, new Levels(entries, repetitions, definitions), target);
+        pickValues(block.valueCount(), picked, new Levels(entries, repetitions, definitions, null), target);
     }
 
     private EntryBlock blocksOf(StoredChunk chunk) {
@@ -228,11 +259,5 @@ final class ChunkWalker {
             picked += valuesBefore[entry + 1] - valuesBefore[entry];
         }
         return picked;
-    }
-
-    /** The index of the first of the rows that is not before the limit. */
-    private static int endOf(int[] rows, int from, int count, int limit) {
-        int found = Arrays.binarySearch(rows, from, Math.min(count, from + MAX_BLOCK), limit);
-        return found >= 0 ? found : ~found;
     }
 }

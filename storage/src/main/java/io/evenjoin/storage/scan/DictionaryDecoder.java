@@ -1,7 +1,5 @@
 package io.evenjoin.storage.scan;
 
-import java.util.Objects;
-
 /** Decodes a page of indexes into its column chunk's dictionary. */
 final class DictionaryDecoder implements Decoder {
     private final DecodedDictionary dictionary;
@@ -16,9 +14,9 @@ final class DictionaryDecoder implements Decoder {
         return dictionary;
     }
 
-    /** Reads the indexes themselves. The caller must check them. */
-    void readIds(long[] ids, int count) {
-        indexes.read(ids, count);
+    /** Reading these moves this decoder on. The caller must check them. */
+    RleBitPackingDecoder ids() {
+        return indexes;
     }
 
     @Override
@@ -30,12 +28,7 @@ final class DictionaryDecoder implements Decoder {
     @Override
     public void readAt(long[] values, int count, int[] positions, int kept) {
         dictionary.prepareFor(kept);
-        indexes.readAt(values, count, positions, kept);
-        long[] entries = dictionary.entries();
-        int size = dictionary.size();
-        for (int i = 0; i < kept; i++) {
-            values[i] = entries[Objects.checkIndex((int) values[i], size)];
-        }
+        indexes.readEntriesAt(dictionary.entries(), dictionary.size(), values, count, positions, kept);
     }
 
     @Override

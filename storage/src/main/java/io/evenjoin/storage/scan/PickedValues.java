@@ -5,6 +5,7 @@ import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.storage.parquet.InputChunks.Levels;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 
@@ -25,26 +26,29 @@ final class PickedValues {
 
     /** @param source what the values are ranges of, or null if they are numbers */
     void handOn(long[] values, int count, byte[] source, ObjIntConsumer<Column> target) {
-        handOn(values, null, count, source, target);
+        handOnInParts(values, null, count, source, target);
     }
 
     /**
      * The same with a null for each entry whose level is less than {@code defined}.
      *
-     * @param values has one place more than there are values
      */
-    void handOn(
-            long[] values, int[] definitions, int defined, int entries, byte[] source, ObjIntConsumer<Column> target) {
-        for (int i = 0, next = 0; i < entries; i++) {
-            int isValue = (defined - 1 - definitions[i]) >>> (Integer.SIZE - 1);
-            spread[i] = values[next] & -isValue;
-            nulls[i] = isValue == 0;
-            next += isValue;
+    void handOn(long[] values, Levels levels, int defined, byte[] source, ObjIntConsumer<Column> target) {
+        Arrays.fill(spread, 0, levels.entries(), 0);
+        Arrays.fill(nulls, 0, levels.entries(), true);
+        int next = 0;
+        for (int first = 0; first < levels.entries(); first += Long.SIZE) {
+            for (long left = levels.valueBits(first, defined); left != 0; left &= left - 1) {
+                int entry = first + Long.numberOfTrailingZeros(left);
+                spread[entry] = values[next++];
+                nulls[entry] = false;
+            }
         }
-        handOn(spread, nulls, entries, source, target);
+        handOnInParts(spread, nulls, levels.entries(), source, target);
     }
 
-    private void handOn(long[] values, boolean[] areNull, int entries, byte[] source, ObjIntConsumer<Column> target) {
+    private void handOnInParts(
+            long[] values, boolean[] areNull, int entries, byte[] source, ObjIntConsumer<Column> target) {
         if (source == null) {
             target.accept(new LongColumn(values, areNull), entries);
             return;

@@ -1,6 +1,9 @@
 package io.evenjoin.storage.scan;
 
 import io.evenjoin.core.batch.BitUnpacking;
+import io.evenjoin.core.batch.PackedIds;
+import io.evenjoin.storage.parquet.IdList;
+import io.evenjoin.storage.parquet.PickedRows;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -14,6 +17,8 @@ import java.util.Objects;
  * </pre>
  */
 final class RleBitPackingDecoder implements Decoder {
+    private static final int STEP = 8;
+
     private final ByteCursor input;
     private final int widthBits;
     private long leftInRun;
@@ -60,16 +65,53 @@ final class RleBitPackingDecoder implements Decoder {
         }
     }
 
-    @Override
-    public void readAt(long[] values, int count, int[] positions, int kept) {
-        byte[] bytes = input.bytes();
-        int i = 0;
-        for (int done = 0, end; done < count; done = end) {
+    /** Like {@link #readAt}, but puts entries in the place of the indexes, as {@link #readEntries} does. */
+    void readEntriesAt(long[] entries, int size, long[] values, int count, int[] positions, int kept) {
+        for (int done = 0, from = 0, end, to; done < count; done = end, from = to) {
             end = done + take(count - done);
-            for (; i < kept && positions[i] < end; i++) {
-                values[i] = packed
-                        ? BitUnpacking.valueAt(bytes, takenBit + (long) (positions[i] - done) * widthBits, widthBits)
-                        : repeatedValue;
+            to = from;
+            if (packed) {
+                while (to + STEP <= kept && positions[to + STEP - 1] < end) {
+                    to += STEP;
+                }
+                while (to < kept && positions[to] < end) {
+                    to++;
+                }
+                PackedIds.pickEntries(
+                        input.bytes(),
+                        takenBit - (long) done * widthBits,
+                        widthBits,
+                        positions,
+                        from,
+                        to,
+                        entries,
+                        size,
+                        values);
+            } else {
+                long entry = entries[Objects.checkIndex((int) repeatedValue, size)];
+                while (to < kept && positions[to] < end) {
+                    values[to++] = entry;
+                }
+            }
+        }
+    }
+
+    /**
+     * Moves past the next ids, and appends the new ones of some to a list. A run stays a run.
+     *
+     * @param positions from index {@code first} on, they ascend and are followed by {@link PickedRows#SENTINELS}
+     * @param shift the position of the next id
+     */
+    void pickIds(int count, int[] positions, int first, int shift, UsedEntries used, IdList target) {
+        for (int done = 0, from = first, end, to; done < count; done = end, from = to) {
+            end = done + take(count - done);
+            to = PickedRows.endOf(positions, from, shift + end);
+            if (packed) {
+                int at = target.extend(to - from);
+                long zeroBit = takenBit - ((long) shift + done) * widthBits;
+                used.renumber(input.bytes(), zeroBit, widthBits, positions, from, to, target.singles(), at);
+            } else if (to > from) {
+                target.addRun(used.renumber((int) repeatedValue), to - from, widthBits);
             }
         }
     }

@@ -3,6 +3,7 @@ package io.evenjoin.storage.scan;
 import com.github.luben.zstd.Zstd;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.storage.parquet.InputChunks;
+import io.evenjoin.storage.parquet.PickedRows;
 import io.evenjoin.storage.scan.StoredRanges.StoredChunk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -66,10 +67,10 @@ final class StoredPages implements AutoCloseable {
     }
 
     /** See {@link InputChunks.Chunk#pick}. */
-    void pick(StoredChunk chunk, int[] rows, int count, InputChunks.Entries target) {
+    void pick(StoredChunk chunk, PickedRows rows, InputChunks.Entries target) {
         try {
             reader.observe(null);
-            walker.pick(chunk, rows, count, target);
+            walker.pick(chunk, rows, target);
         } catch (RuntimeException failure) {
             throw file.explain(failure);
         }

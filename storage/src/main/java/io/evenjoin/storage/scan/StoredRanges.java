@@ -2,6 +2,7 @@ package io.evenjoin.storage.scan;
 
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.storage.parquet.InputChunks;
+import io.evenjoin.storage.parquet.PickedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -132,8 +133,8 @@ public record StoredRanges(
         }
 
         @Override
-        public void pick(int[] wanted, int count, Entries target) {
-            range.pages.pick(this, wanted, count, target);
+        public void pick(PickedRows wanted, Entries target) {
+            range.pages.pick(this, wanted, target);
         }
 
         /** Whether the footer says that all its data pages hold ids. */

@@ -1,5 +1,6 @@
 package io.evenjoin.storage.scan;
 
+import io.evenjoin.core.batch.PackedIds;
 import java.util.Arrays;
 
 /** Numbers the entries of a column chunk's dictionary anew, in the order of their first use. The others get no id. */
@@ -9,14 +10,12 @@ final class UsedEntries {
     /** It is just as long as the dictionary, so that an id beyond that is out of its bounds. */
     private final int[] newIds;
 
-    private final int[] oldIds;
     private final DecodedDictionary dictionary;
     private int count;
 
     UsedEntries(DecodedDictionary dictionary) {
         this.dictionary = dictionary;
         newIds = new int[dictionary.size()];
-        oldIds = new int[dictionary.size()];
         Arrays.fill(newIds, UNUSED);
     }
 
@@ -24,37 +23,45 @@ final class UsedEntries {
         return count;
     }
 
-    /** Fills the start of the target with the new id of {@code ids[position - shift]}, for each of the positions. */
-    void renumber(long[] ids, int[] positions, int from, int to, int shift, int[] target) {
-        int[] known = newIds;
-        for (int i = from; i < to; i++) {
-            int old = (int) ids[positions[i] - shift];
-            int id = known[old];
-            target[i - from] = id == UNUSED ? add(old) : id;
+    /** Returns an entry's new id. */
+    int renumber(int old) {
+        if (newIds[old] == UNUSED) {
+            newIds[old] = count++;
         }
+        return newIds[old];
+    }
+
+    /** See {@link PackedIds#pickRenumbered}. */
+    void renumber(byte[] bytes, long zeroBit, int width, int[] positions, int from, int to, int[] target, int at) {
+        count = PackedIds.pickRenumbered(bytes, zeroBit, width, positions, from, to, newIds, count, target, at);
     }
 
     /** Notes that the first ids are in use. */
     void use(long[] ids, int length) {
         int[] known = newIds;
+        int next = count;
         for (int i = 0; i < length; i++) {
             if (known[(int) ids[i]] == UNUSED) {
-                add((int) ids[i]);
+                known[(int) ids[i]] = next++;
             }
         }
+        count = next;
     }
 
     /** Returns a decoder of the entries in use, by their new ids. */
     Decoder entries() {
+        // The unused ones all go to the first place.
+        long[] inOrder = new long[1 + count];
+        long[] entries = dictionary.entries();
+        for (int old = 0; old < newIds.length; old++) {
+            inOrder[1 + newIds[old]] = entries[old];
+        }
         return new Decoder() {
             private int done;
 
             @Override
             public void read(long[] values, int length) {
-                long[] entries = dictionary.entries();
-                for (int i = 0; i < length; i++) {
-                    values[i] = entries[oldIds[done + i]];
-                }
+                System.arraycopy(inOrder, 1 + done, values, 0, length);
                 done += length;
             }
 
@@ -63,11 +70,5 @@ final class UsedEntries {
                 return dictionary.bytes();
             }
         };
-    }
-
-    private int add(int old) {
-        oldIds[count] = old;
-        newIds[old] = count;
-        return count++;
     }
 }
