@@ -41,6 +41,8 @@ class CopiedChunksTest {
     @TempDir
     Path folder;
 
+    private int results;
+
     @BeforeAll
     static void start() {
         spark = SparkSession.builder()
@@ -129,6 +131,43 @@ class CopiedChunksTest {
         assertThat(copiedRows(written(session, dropsSome, Map.of()))).isEmpty();
     }
 
+    @Test
+    void anyJoinThatReadsItsKeysFirstGivesDuckDbsRowsWhileTasksFail() {
+        Dice.check(CASES / 2, THREADS, dice -> {
+            Tables tables =
+                    Tables.of(folder.resolve("case" + dice.seed()), dice).writtenBy(spark);
+            for (JoinType type : List.of(JoinType.FULL, dice.pick(JoinType.values()))) {
+                Trial trial = Trial.of(spark, tables, type, dice)
+                        .with(Setting.SHARED_TABLE, "never")
+                        .with(Setting.KEYS_FIRST, dice.pick("filter", "bits"))
+                        .with(Setting.TASK_MEMORY_BYTES, String.valueOf(64 << 20));
+                spark.sparkContext().setLocalProperty(FaultInjector.ARMED, dice.oneIn(3) ? "yes" : null);
+                trial.committed(JoinProgress.NONE);
+                spark.sparkContext().setLocalProperty(FaultInjector.ARMED, null);
+            }
+        });
+    }
+
+    @Test
+    void paddedRowsOfEitherSideAndFilteredRowsGoStraightToTheResult() {
+        SparkSession session = logAndClicks(3000, 1);
+        String filtered = "(SELECT *, id + 1 AS next FROM l WHERE id % 7 > 1)";
+
+        assertThat(copiedRows(written(
+                        session,
+                        "SELECT * FROM (SELECT * FROM l WHERE id % 5000 >= 0) LEFT JOIN r USING (k)",
+                        Map.of())))
+                .containsEntry("text", 3000L);
+        written(session, "SELECT * FROM " + filtered + " FULL JOIN r USING (k)", Map.of());
+        session.conf().set(Setting.SHARED_TABLE.key(), "never");
+        session.conf().set(Setting.KEYS_FIRST.key(), "bits");
+        written(session, "SELECT * FROM " + filtered + " FULL JOIN r USING (k)", Map.of());
+        written(session, "SELECT * FROM r FULL JOIN " + filtered + " USING (k)", Map.of());
+        assertThat(copiedRows(written(
+                        session, "SELECT * FROM (SELECT -1 - k AS k, click FROM r) FULL JOIN l USING (k)", Map.of())))
+                .containsEntry("k", 3000L);
+    }
+
     /** It runs last, because a local Spark forgets its block manager after a fetch failure. */
     @Test
     @Order(Integer.MAX_VALUE)
@@ -185,7 +224,7 @@ class CopiedChunksTest {
 
     /** Checks the result against Spark's own join. */
     private Path written(SparkSession session, String query, Map<String, String> options) {
-        Path out = folder.resolve("out" + (query + options).hashCode());
+        Path out = folder.resolve("out" + results++);
         session.conf().set(Setting.MODE.key(), "always");
         session.sql(query).write().options(options).parquet(out.toString());
         session.conf().set(Setting.MODE.key(), "never");

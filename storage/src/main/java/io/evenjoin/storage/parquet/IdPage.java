@@ -15,7 +15,7 @@ final class IdPage {
     private static final int MIN_CODED_LEVEL_BYTES = 256;
 
     /** The time that a byte of a result is worth, on a local disk and elsewhere. */
-    private static final double NANOS_PER_BYTE = Double.parseDouble(System.getProperty("ids.price", "12"));
+    private static final double NANOS_PER_BYTE = 12;
 
     private static final double NANOS_PER_REMOTE_BYTE = 30;
 

@@ -240,7 +240,7 @@ final class PageReader implements Pages, AutoCloseable {
 
     private PageHeader nextHeader() {
         headerPosition = input.filePosition();
-        held = decompressor.heldPages().at(headerPosition);
+        held = heldPages().at(headerPosition);
         if (held != null) {
             input.skip(held.headerBytes());
             return held.header();
@@ -301,7 +301,7 @@ final class PageReader implements Pages, AutoCloseable {
 
     /** A page with a checksum is read whole, since its values may be used only once that has been checked. */
     private boolean isStreamed(PageHeader header) {
-        return header.getUncompressed_page_size() > decompressor.heldPages().maxWholePageBytes()
+        return header.getUncompressed_page_size() > heldPages().maxWholePageBytes()
                 && header.getType() == PageType.DATA_PAGE
                 && !header.isSetCrc()
                 && chunk.getCodec() == CompressionCodec.ZSTD
@@ -371,7 +371,7 @@ final class PageReader implements Pages, AutoCloseable {
         }
         ByteCursor body = body(header);
         boolean isFilled = held != null;
-        held = isFilled ? held : decompressor.heldPages().add(headerPosition, header, headerBytes);
+        held = isFilled ? held : heldPages().add(headerPosition, header, headerBytes);
         ByteCursor target = held == null ? ownRoom.get() : held.content();
         if (!isFilled) {
             decompress(header, body.fork(), target);
@@ -399,6 +399,11 @@ final class PageReader implements Pages, AutoCloseable {
                 target.bytes(),
                 length);
         System.arraycopy(body.bytes(), levels, target.bytes(), length, levelBytes(data));
+    }
+
+    /** A reader of headers alone has no decompressor. */
+    private HeldPages heldPages() {
+        return decompressor == null ? HeldPages.NONE : decompressor.heldPages();
     }
 
     private static int levelBytes(DataPageHeaderV2 data) {

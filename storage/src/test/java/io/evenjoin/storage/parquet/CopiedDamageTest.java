@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.ListedRows;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.StoredRows;
 import io.evenjoin.core.error.EvenJoinException;
@@ -48,7 +50,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Whichever byte of a file is damaged, copying fails if decoding does, and otherwise fails or gives the same rows. */
+/** Whichever byte of a file is damaged, copying and thinning fail if decoding does, and otherwise fail or give the same rows. */
 @Tag("exhaustive")
 class CopiedDamageTest {
     /** How many of each byte's bits are flipped, one at a time. */
@@ -85,6 +87,8 @@ class CopiedDamageTest {
     /** Those that the latest write has opened. */
     private final List<SplitReader> readers = new ArrayList<>();
 
+    private final BitSet absent = new BitSet();
+
     @ParameterizedTest
     @CsvSource({
         "UNCOMPRESSED, true, false",
@@ -98,6 +102,15 @@ class CopiedDamageTest {
         assertEachFlip(input, (int) Files.size(input));
     }
 
+    @ParameterizedTest
+    @CsvSource({"UNCOMPRESSED, true", "SNAPPY, false"})
+    void smallPagesWithoutSomeRows(CompressionCodecName codec, boolean dictionaries) throws IOException {
+        Path input = input(codec, dictionaries, false, ROWS / 2, "text");
+        absent.set(2, 4);
+        absent.set(ROWS - 3);
+        assertEachFlip(input, (int) Files.size(input));
+    }
+
     @Test
     void aPageThatIsDecompressedInPieces() throws IOException {
         Path input = input(CompressionCodecName.ZSTD, false, false, ROWS, "x".repeat(450_000));
@@ -107,7 +120,9 @@ class CopiedDamageTest {
 
     private void assertEachFlip(Path input, int bytes) throws IOException {
         byte[] intact = Files.readAllBytes(input);
-        assertThat(write(input, true).map(CopiedDamageTest::values)).contains(values(input));
+
+        List<Long> intactRows = values(input, ROWS, absent);
+        assertThat(write(input, true).map(this::values)).contains(intactRows);
         assertThat(readers).as("readers of a copied file").isEmpty();
         List<String> flaws = new ArrayList<>();
         int refused = 0;
@@ -116,10 +131,13 @@ class CopiedDamageTest {
             damaged[flip / BITS] ^= (byte) (1 << flip % Byte.SIZE);
             Files.write(input, damaged);
             if (isOffered(input)) {
-                Optional<List<Long>> decoded = write(input, false).map(CopiedDamageTest::values);
+                Optional<List<Long>> decoded = write(input, false).map(this::values);
                 refused += decoded.isEmpty() ? 1 : 0;
                 Optional<Path> copy = write(input, true);
-                if (copy.isPresent() && (decoded.isEmpty() || !decoded.get().equals(values(copy.get())))) {
+                // As in a selective read, nobody looks at the id of a row that is left out.
+                Optional<List<Long>> right =
+                        decoded.or(() -> Optional.of(intactRows).filter(any -> !absent.isEmpty()));
+                if (copy.isPresent() && (right.isEmpty() || !right.get().equals(values(copy.get())))) {
                     flaws.add("byte " + flip / BITS + (decoded.isEmpty() ? " was passed on" : " gave other rows"));
                 }
             }
@@ -167,15 +185,18 @@ class CopiedDamageTest {
 
     private StoredPairs paddedRows(Path input) {
         StoredRows stored = new StoredRows(
-                new StoredRanges(ranges(input), COLUMNS, 1 << 20, HADOOP),
-                List.of(0, 1, 2, 3, 4),
-                (wanted, allRows) -> {
+                new StoredRanges(ranges(input), COLUMNS, 1 << 20, HADOOP), List.of(0, 1, 2, 3, 4), (wanted, rows) -> {
                     readers.add(
-                            0, reader(input, wanted.stream().map(COLUMNS::get).toList()));
-                    return readers.get(0);
+                            0,
+                            reader(
+                                    ranges(input),
+                                    wanted.stream().map(COLUMNS::get).toList()));
+                    BatchSource source = () -> readers.get(0);
+                    return source.select(new ListedRows(rows));
                 });
         BitSet present = new BitSet();
         present.set(0, ROWS);
+        present.andNot(absent);
         int[] partnerOf = new int[ROWS];
         Arrays.fill(partnerOf, RowPairs.PADDING);
         PartnerRows none = new PartnerRows((ids, from, to) -> new Batch(to - from, List.of()), id -> 0, ROWS, 1000);
@@ -186,17 +207,29 @@ class CopiedDamageTest {
         return List.of(new RowRange(new InputFile(file.toUri(), file.toFile().length()), ROWS, 0, ROWS));
     }
 
-    private static SplitReader reader(Path file, List<ScanColumn> columns) {
-        return new SplitReader(ranges(file), columns, new SplitReader.Limits(ROWS, 1 << 20), HADOOP);
+    private static SplitReader reader(List<RowRange> ranges, List<ScanColumn> columns) {
+        return new SplitReader(ranges, columns, new SplitReader.Limits(ROWS, 1 << 20), HADOOP);
     }
 
-    private static List<Long> values(Path file) {
-        List<Long> values = new ArrayList<>();
-        try (SplitReader reader = reader(file, COLUMNS)) {
+    /** Those of a result. */
+    private List<Long> values(Path file) {
+        return values(file, ROWS - absent.cardinality(), new BitSet());
+    }
+
+    private static List<Long> values(Path file, int rows, BitSet leftOut) {
+        List<List<Long>> values = new ArrayList<>();
+        RowRange all = new RowRange(new InputFile(file.toUri(), file.toFile().length()), rows, 0, rows);
+        try (SplitReader reader = reader(List.of(all), COLUMNS)) {
             reader.forEachRemaining(batch -> IntStream.range(0, batch.rows())
-                    .forEach(row -> batch.columns().forEach(column -> values.add(value(column, row)))));
+                    .forEach(row -> values.add(batch.columns().stream()
+                            .map(column -> value(column, row))
+                            .toList())));
         }
-        return values;
+        return IntStream.range(0, rows)
+                .filter(row -> !leftOut.get(row))
+                .mapToObj(values::get)
+                .flatMap(List::stream)
+                .toList();
     }
 
     private static Long value(Column column, int row) {

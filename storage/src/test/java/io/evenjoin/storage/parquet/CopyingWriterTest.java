@@ -71,10 +71,10 @@ class CopyingWriterTest {
     private int results;
 
     @Test
-    void onlyAColumnOfAnotherTypeIsDecoded() throws Exception {
+    void aColumnOfAnotherTypeIsNotDecodedEither() throws Exception {
         Path result = write(input("COMPRESSION zstd"), LAYOUT);
 
-        assertThat(decoded).containsExactly("widened");
+        assertThat(decoded).isEmpty();
         assertThat(ofText(result, "row_group_num_rows")).containsExactly("4096");
     }
 
@@ -94,7 +94,7 @@ class CopyingWriterTest {
         ResultLayout inSnappy = LAYOUT.with(new FileOptions(true, false, Long.MAX_VALUE, true));
         assertThat(ofText(write(input("COMPRESSION gzip"), inSnappy), "compression"))
                 .containsExactly("SNAPPY");
-        assertThat(decoded).containsExactly("widened");
+        assertThat(decoded).isEmpty();
     }
 
     @Test
@@ -119,7 +119,7 @@ class CopyingWriterTest {
 
         Path result = write(input, LAYOUT.withStatistics());
 
-        assertThat(decoded).containsExactly("widened");
+        assertThat(decoded).isEmpty();
         assertThat(query(statistics.formatted(result)))
                 .hasSize(12)
                 .containsExactlyInAnyOrderElementsOf(query(statistics.formatted(input)));
@@ -127,13 +127,15 @@ class CopyingWriterTest {
 
     @Test
     void encodingsThatSomeReaderLacksAreNotPassedOn() throws Exception {
-        write(input("PARQUET_VERSION v2"), LAYOUT);
+        Path result = write(input("COMPRESSION snappy, PARQUET_VERSION v2"), LAYOUT);
 
-        assertThat(decoded).containsExactly("id", "widened", "x");
+        assertThat(query("SELECT DISTINCT path_in_schema FROM parquet_metadata('" + result
+                        + "') WHERE compression = 'SNAPPY'"))
+                .containsExactly("text");
     }
 
     @Test
-    void cutAndIncompleteRowGroupsAreDecoded() throws Exception {
+    void cutAndIncompleteRowGroupsAreThinned() throws Exception {
         Path input = input("COMPRESSION snappy");
         StoredPairs pairs = pairs(input, 10);
         pairs.present().clear(ROWS - 11);
@@ -143,6 +145,7 @@ class CopyingWriterTest {
         assertRows(result, input, "id >= 10 AND id < " + (ROWS - 1));
         assertThat(ofText(result, "compression || ' ' || sum(row_group_num_rows) OVER (PARTITION BY compression)"))
                 .containsExactlyInAnyOrder("SNAPPY 4096", "ZSTD " + (2 * GROUP_ROWS - 11));
+        assertThat(decoded).isEmpty();
     }
 
     @Test
@@ -253,7 +256,7 @@ class CopyingWriterTest {
                 "SELECT DISTINCT " + figure + " FROM parquet_metadata('" + file + "') WHERE path_in_schema = 'text'");
     }
 
-    private static List<String> query(String sql) throws SQLException {
+    static List<String> query(String sql) throws SQLException {
         try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = duckDb.createStatement()) {
             List<String> values = new ArrayList<>();

@@ -137,7 +137,7 @@ class PageIndexTest {
     }
 
     /** Returns whether the value is NaN. */
-    private static boolean add(ColumnReader value, Statistics<?> statistics) {
+    static boolean add(ColumnReader value, Statistics<?> statistics) {
         if (value.getCurrentDefinitionLevel() < value.getDescriptor().getMaxDefinitionLevel()) {
             statistics.incrementNumNulls();
             return false;
