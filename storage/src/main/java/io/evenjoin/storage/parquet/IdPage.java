@@ -11,18 +11,13 @@ import org.apache.parquet.format.Encoding;
 final class IdPage {
     private static final int SAMPLE_ENTRIES = 8192;
 
-    /** Fewer bytes of levels get no Huffman code of their own. */
-    private static final int MIN_CODED_LEVEL_BYTES = 256;
-
     /** The time that a byte of a result is worth, on a local disk and elsewhere. */
     private static final double NANOS_PER_BYTE = 12;
 
     private static final double NANOS_PER_REMOTE_BYTE = 30;
 
-    /** The time to compress a byte. */
-    private static final double HUFFMAN_NANOS = 1;
-
-    private static final double SEARCH_NANOS = 2.5;
+    /** The time that zstd takes for a byte of ids. The writer's own Huffman encoder takes over twice that on such bytes. */
+    private static final double ZSTD_NANOS = 2;
 
     /** @param isAligned whether the ids are widened so that they lie alike in all bytes, which a Huffman code favours */
     record Form(boolean isAligned, Effort effort) {}
@@ -86,10 +81,9 @@ final class IdPage {
         double least = Double.POSITIVE_INFINITY;
         for (boolean isAligned : aligned(idBits) == idBits ? List.of(false) : List.of(false, true)) {
             encode(Math.min(entries, SAMPLE_ENTRIES), true, isAligned);
-            for (Effort effort : List.of(Effort.NONE, Effort.KNOWN_MATCHES_AND_HUFFMAN, Effort.SEARCH_AND_HUFFMAN)) {
-                double nanos = effort == Effort.NONE ? 0 : effort.knowsMatches() ? HUFFMAN_NANOS : SEARCH_NANOS;
-                double cost = nanos * body.size()
-                        + nanosPerByte * encoder.compressor().compress(body, effort);
+            for (Effort effort : List.of(Effort.NONE, Effort.SEARCH_AND_HUFFMAN)) {
+                double nanos = effort == Effort.NONE ? 0 : ZSTD_NANOS * body.size();
+                double cost = nanos + nanosPerByte * encoder.compressor().compress(body, effort);
                 if (cost < least) {
                     least = cost;
                     best = new Form(isAligned, effort);
@@ -142,9 +136,7 @@ final class IdPage {
             definitions.fillUpTo(entries, defined);
             rle.writeWithLength(definitions.array(), first(count), defined, out);
         }
-        if (out.size() >= MIN_CODED_LEVEL_BYTES) {
-            body.startValues();
-        }
+
         if (hasDictionary) {
             int width = isAligned ? aligned(idBits) : idBits;
             out.write(width);
