@@ -29,6 +29,7 @@ final class PageReader implements Pages, AutoCloseable {
     private final PageBuffer buffer = new PageBuffer();
     private final PageBuffer repetitionBuffer = new PageBuffer();
     private final PageBuffer levelBuffer = new PageBuffer();
+    private GroupMemory memory;
     private SchemaElement column;
     private ColumnMetaData chunk;
     private int repetitionBits;
@@ -106,6 +107,7 @@ final class PageReader implements Pages, AutoCloseable {
         close();
         repetitionBits = BytesUtils.getWidthFromMaxInt(maxRepetition);
         definitionBits = BytesUtils.getWidthFromMaxInt(maxDefinition);
+        memory = file.memory();
         this.column = column;
         this.chunk = chunk;
         dataPages = 0;
@@ -133,6 +135,7 @@ final class PageReader implements Pages, AutoCloseable {
             } else if (isStreamed(header)) {
                 return streamed(header, rowsSkipped);
             } else {
+                expect(header);
                 return header.getType() == PageType.DATA_PAGE
                         ? version1(header, rowsSkipped)
                         : version2(header, rowsSkipped);
@@ -273,7 +276,29 @@ final class PageReader implements Pages, AutoCloseable {
         };
     }
 
+    private void expect(PageHeader header) {
+        memory.expectPage(
+                (long) header.getCompressed_page_size() + header.getUncompressed_page_size() - buffer.bytes().length);
+    }
+
     private void readDictionary(PageHeader header) {
+        Optional<SharedDictionaries> shared = memory.shared().filter(any -> observer == null);
+        if (shared.isEmpty()) {
+            decodeDictionary(header);
+            return;
+        }
+        long unread = input.remainingBytes();
+        dictionary.use(shared.get().get(Footer.startOf(chunk), () -> {
+            decodeDictionary(header);
+            return dictionary.content();
+        }));
+        if (input.remainingBytes() == unread) {
+            input.skip(header.getCompressed_page_size());
+        }
+    }
+
+    private void decodeDictionary(PageHeader header) {
+        expect(header);
         ByteCursor page = dictionary.reserve(header.getUncompressed_page_size());
         ByteCursor content = content(header, page::fork);
         if (held != null) {
