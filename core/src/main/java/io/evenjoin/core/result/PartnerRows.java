@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.DistinctRows;
 import io.evenjoin.core.batch.Side;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 
@@ -13,6 +14,11 @@ public final class PartnerRows {
     public interface Source {
         /** Returns the rows with the ids at {@code ids[from .. to)}, as a batch that is valid until the next call. */
         Batch gather(int[] ids, int from, int to);
+
+        /** Returns a source whose batches may lack all but these columns. */
+        default Source only(List<Integer> columns) {
+            return this;
+        }
     }
 
     private final Source source;
@@ -31,6 +37,11 @@ public final class PartnerRows {
         positions = new int[batchRows];
         someRows = new int[batchRows];
         somePartners = new int[batchRows];
+    }
+
+    /** Returns the same partners in batches that may lack all but these columns. */
+    public PartnerRows only(List<Integer> columns) {
+        return new PartnerRows(source.only(columns), rowBytes, positions.length, batchBytes);
     }
 
     /**

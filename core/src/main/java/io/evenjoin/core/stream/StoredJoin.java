@@ -75,7 +75,7 @@ public final class StoredJoin {
                 new TableGatherer(table.rows, tested.on(table.side)));
         Tuning tuning = spec.tuning();
         partners = new PartnerRows(
-                new TableGatherer(table)::gather,
+                new TableGatherer(table),
                 table::rowBytes,
                 Batch.rowsFitting(spec.columnTypes().on(table.side).size(), tuning.batchRows()),
                 TableGatherer.batchBytes(tuning));

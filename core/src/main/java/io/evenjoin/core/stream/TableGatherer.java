@@ -7,6 +7,7 @@ import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Words;
+import io.evenjoin.core.result.PartnerRows;
 import io.evenjoin.core.spec.Tuning;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -19,7 +20,7 @@ import org.roaringbitmap.RoaringBitmap;
  * Copies rows of a table into a batch, in arrays that it reuses. It belongs to one task. Each loop reads one
  * column and hardly branches, so that its cache misses overlap.
  */
-public final class TableGatherer {
+public final class TableGatherer implements PartnerRows.Source {
     private static final int CACHES_PER_BATCH = 8;
 
     private final TableRows table;
@@ -74,12 +75,18 @@ public final class TableGatherer {
         Arrays.setAll(targets, column -> new Target(table.columns.get(column), starts.length));
     }
 
+    @Override
+    public TableGatherer only(List<Integer> columns) {
+        return new TableGatherer(table, columns);
+    }
+
     /** The size at which a batch of gathered rows ends. */
     static long batchBytes(Tuning tuning) {
         return CACHES_PER_BATCH * tuning.cacheBytes();
     }
 
     /** Returns the rows with the ids at {@code ids[from .. to)}, as a batch that is valid until the next call. */
+    @Override
     public Batch gather(int[] ids, int from, int to) {
         int count = to - from;
         if (starts.length < count) {

@@ -64,7 +64,7 @@ final class EncodingTrial {
     private static final int CACHED_ENTRIES = 16 << 10;
 
     /** The estimate of a dictionary's size is far too low if a few values are frequent and most are rare. */
-    private static final int MIN_DOUBTED_OCCURRENCES = 4;
+    private static final int MIN_DOUBTED_OCCURRENCES = 2;
 
     /** No dictionary is begun that is expected to grow larger than this. */
     private static final int MAX_ENTRIES = 128 << 10;

@@ -120,10 +120,15 @@ final class HashDictionary implements ChunkDictionary {
             range = NumberRange.of(values, indexes, count).orElse(null);
             ownIds = new int[range == null ? 0 : range.size() + 1];
         }
+        // Without nulls, the indexes count from zero.
+        boolean isDense =
+                range != null && count == values.count() && count > 0 && range.hasAll(values.min(), values.max());
         for (int from = 0; from < count; from += STRIDE) {
             int size = Math.min(STRIDE, count - from);
             if (range != null) {
-                if (!findInRange(values.numbers(), indexes, from, from + size, ids)) {
+                if (!(isDense
+                        ? findInDenseRange(values.numbers(), from, from + size, ids)
+                        : findInRange(values.numbers(), indexes, from, from + size, ids))) {
                     findRest(values.numbers(), indexes, from, from + size, ids);
                 }
             } else if (numbers) {
@@ -160,6 +165,19 @@ final class HashDictionary implements ChunkDictionary {
             int index = indexes[i];
             int id = known[positions.positionOf(source[index]) + 1] - 1;
             ids[index] = id;
+            signs |= id;
+        }
+        return signs >= 0;
+    }
+
+    /** The same for consecutive numbers that are all in a range of steps of one. */
+    private boolean findInDenseRange(long[] source, int from, int to, int[] ids) {
+        int[] known = ownIds;
+        int beforeFirst = (int) range.first() - 1;
+        int signs = 0;
+        for (int i = from; i < to; i++) {
+            int id = known[(int) source[i] - beforeFirst] - 1;
+            ids[i] = id;
             signs |= id;
         }
         return signs >= 0;

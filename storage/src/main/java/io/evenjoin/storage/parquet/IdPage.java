@@ -11,8 +11,8 @@ import org.apache.parquet.format.Encoding;
 final class IdPage {
     private static final int SAMPLE_ENTRIES = 8192;
 
-    /** The time that a byte of a result is worth, on a local disk and elsewhere. */
-    private static final double NANOS_PER_BYTE = 12;
+    /** The time that a byte of a result is worth, on a local disk and elsewhere. A page is then at most a tenth larger than it could be. */
+    private static final double NANOS_PER_BYTE = 20;
 
     private static final double NANOS_PER_REMOTE_BYTE = 30;
 

@@ -33,6 +33,8 @@ final class InOrderEncoder {
     private final int[] ids = new int[WINDOW_ROWS];
 
     private StoredPairs pairs;
+    private PartnerRows found;
+    private List<Integer> partnerColumns;
     private List<Integer> decodedColumns;
     private Iterator<Batch> decoded;
 
@@ -57,11 +59,15 @@ final class InOrderEncoder {
         if (!plan.encodedFields().equals(ownFields) || !ofPartners.equals(partnerFields)) {
             ownFields = plan.encodedFields();
             partnerFields = ofPartners;
+            partnerColumns = groups.layout().storedColumns(partnerFields::contains).stream()
+                    .boxed()
+                    .toList();
             decodedColumns = groups.layout().storedColumns(ownFields::contains).stream()
                     .boxed()
                     .toList();
             startAfresh();
         }
+        found = next.partners().only(partnerColumns);
         BitSet wanted = new BitSet();
         plan.parts().forEach(part -> wanted.set(part.firstRow(), part.endRow()));
         wanted.and(next.present());
@@ -143,7 +149,7 @@ final class InOrderEncoder {
     /** Likewise for the partners with the first {@link #ids}. */
     private int addPartners(int most) {
         int maxBytes = groups.limits().bufferBytes();
-        PartnerRows found = pairs.partners();
+
         int count = found.gather(ids, 0, most, maxBytes / 2);
         Chunk distinct = stretch(found.batch(), 0, found.batch().rows());
         if (!partners.fits(distinct, maxBytes)) {

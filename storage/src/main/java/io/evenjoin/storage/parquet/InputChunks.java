@@ -68,7 +68,7 @@ public interface InputChunks extends StoredRows.Files {
          * Hands over its dictionary page and its data pages, and returns how many of its entries have no value. It fails
          * on any damage that decoding finds, though perhaps only after the damaged page.
          *
-         * @param values gets each value that occurs at least once, and no others. It gets no nulls.
+         * @param values gets values that occur, among which are the least, the greatest and any NaN. It gets no nulls.
          */
         long forEachPage(Consumer<Page> pages, ObjIntConsumer<Column> values);
 

@@ -58,6 +58,11 @@ record NumberRange(long first, long inverse, int rotation, int size) {
         return (int) (position | (position | (size - 1 - position)) >> (Long.SIZE - 1));
     }
 
+    /** Whether its step is one, and it has every number from the least to the greatest. */
+    boolean hasAll(long least, long greatest) {
+        return inverse == 1 && rotation == 0 && positionOf(least) >= 0 && positionOf(greatest) >= positionOf(least);
+    }
+
     private static long greatestCommonDivisor(long one, long other) {
         return other == 0 ? one : greatestCommonDivisor(other, one % other);
     }

@@ -2,9 +2,11 @@ package io.evenjoin.storage.scan;
 
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Words;
 import io.evenjoin.storage.parquet.InputChunks.Entries;
 import io.evenjoin.storage.parquet.InputChunks.Levels;
 import io.evenjoin.storage.parquet.PickedRows;
+import io.evenjoin.storage.scan.Decoder.ByteRange;
 import io.evenjoin.storage.scan.StoredRanges.StoredChunk;
 import java.util.function.ObjIntConsumer;
 
@@ -17,6 +19,11 @@ final class ChunkValues {
 
     private static final byte[] NO_BYTES = new byte[BytesColumn.SLACK_BYTES];
 
+    /** Writers such as Arrow give even unique values a dictionary. Numbers that hardly repeat are far smaller as differences. */
+    private static final double MAX_DISTINCT_NUMBERS = 0.25;
+
+    private static final double MAX_DISTINCT_TEXT = 0.8;
+
     private final PageReader pages;
     private final long[] values = new long[MAX_BLOCK];
 
@@ -25,6 +32,14 @@ final class ChunkValues {
     private boolean holdsBytes;
     private int defined;
     private boolean givesIds;
+
+    /** The size of the largest dictionary whose ids are worth keeping, until the first page has come. */
+    private double maxEntries;
+
+    // For text, the first words of the least and the greatest value so far, less the sign.
+    private boolean isText;
+    private long lowestWord;
+    private long highestWord;
 
     /** Null until a page has ids. */
     private UsedEntries used;
@@ -43,6 +58,11 @@ final class ChunkValues {
         holdsBytes = chunk.column().valuesAreBytes();
         defined = leaf == null ? 1 : leaf.path().maxDefinition();
         givesIds = withIds;
+        maxEntries = (chunk.column().isText() ? MAX_DISTINCT_TEXT : MAX_DISTINCT_NUMBERS)
+                * (double) chunk.metadata().getNum_values();
+        isText = chunk.column().isText();
+        lowestWord = Long.MAX_VALUE;
+        highestWord = Long.MIN_VALUE;
         used = null;
     }
 
@@ -56,14 +76,19 @@ final class ChunkValues {
         converted = conversion.decoder(ofPage);
         if (used == null && ofPage instanceof DictionaryDecoder coded) {
             used = new UsedEntries(coded.dictionary());
+            givesIds &= coded.dictionary().size() <= maxEntries;
         }
+        maxEntries = Double.POSITIVE_INFINITY;
     }
 
-    /** Checks the next values, and hands on those that are not in the dictionary. */
+    /** Checks the next values, and hands on those that are not in the dictionary and may be a bound. */
     void check(int count, ObjIntConsumer<Column> target) {
         if (stored instanceof DictionaryDecoder coded) {
             coded.ids().read(values, count);
             used.use(values, count);
+        } else if (isText && count > 0) {
+            stored.read(values, count);
+            columns.handOn(values, keepOutermost(stored.bytes(), count), stored.bytes(), target);
         } else {
             handOn(converted, count, target);
         }
@@ -104,6 +129,27 @@ final class ChunkValues {
                 handOn(entries, Math.min(left, MAX_BLOCK), target);
             }
         }
+    }
+
+    /** Keeps only the texts whose first word does not lie between those of two others, and returns their number. */
+    private int keepOutermost(byte[] bytes, int count) {
+        long lowest = lowestWord;
+        long highest = highestWord;
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            long range = values[i];
+            long word = Words.get(bytes, ByteRange.start(range))
+                    & Words.mask(Math.min(Long.BYTES, ByteRange.length(range)));
+            word = Long.reverseBytes(word) ^ Long.MIN_VALUE;
+            if (word <= lowest || word >= highest) {
+                lowest = Math.min(lowest, word);
+                highest = Math.max(highest, word);
+                values[kept++] = range;
+            }
+        }
+        lowestWord = lowest;
+        highestWord = highest;
+        return kept;
     }
 
     private void keep(int[] positions, int from, int to, int shift) {

@@ -74,8 +74,12 @@ final class ChunkWalker {
 
     /** See {@link InputChunks.Chunk#pick}. */
     void pick(StoredChunk chunk, PickedRows rows, Entries target) {
-        // Ids must not give way to values in the middle of a row.
-        int defined = open(chunk, !chunk.column().isRepeated() || chunk.promisesOnlyIds());
+        // A dictionary that has overflowed is left for the writer's, which may be larger. Nor must ids give way to
+        // values
+        // in the middle of a list.
+        boolean mayHaveOnlyIds =
+                !chunk.column().isRepeated() && !chunk.metadata().isSetEncoding_stats();
+        int defined = open(chunk, mayHaveOnlyIds || chunk.promisesOnlyIds());
         if (chunk.column().isRepeated()) {
             pickInLists(chunk, rows.list(), target);
         } else {

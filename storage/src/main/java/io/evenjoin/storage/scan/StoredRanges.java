@@ -156,7 +156,8 @@ public record StoredRanges(
         private boolean hasValuesAsRead() {
             Conversion conversion =
                     source.leaf() == null ? source.conversion() : source.leaf().conversion();
-            return conversion == Conversion.NONE || conversion == Conversion.NANOS
+            return conversion == Conversion.NONE
+                    || conversion == Conversion.NANOS
                     || (conversion == Conversion.BIG_ENDIAN_TO_SHORTEST
                             && source.element().getType() == Type.FIXED_LEN_BYTE_ARRAY)
                     // Other programs' INT96 may have nanoseconds, which the reader drops.

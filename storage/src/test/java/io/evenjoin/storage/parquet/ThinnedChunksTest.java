@@ -20,6 +20,8 @@ import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.ScanColumn.Kind;
 import io.evenjoin.storage.scan.SplitReader;
 import io.evenjoin.storage.scan.StoredRanges;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -36,6 +38,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.Dictionary;
@@ -47,6 +50,8 @@ import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
@@ -255,7 +260,23 @@ class ThinnedChunksTest {
                 writer.write(row(id, numbers, longestList));
             }
         }
-        return file;
+        return random.nextBoolean() ? file : withoutCountsOfPages(file);
+    }
+
+    /** Such a footer does not say whether a dictionary has overflowed. */
+    private Path withoutCountsOfPages(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        int start = bytes.length - 8 - BytesUtils.readIntLittleEndian(bytes, bytes.length - 8);
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, start, bytes.length - start));
+        footer.getRow_groups()
+                .forEach(group ->
+                        group.getColumns().forEach(chunk -> chunk.getMeta_data().unsetEncoding_stats()));
+        ByteArrayOutputStream changed = new ByteArrayOutputStream();
+        changed.write(bytes, 0, start);
+        Util.writeFileMetaData(footer, changed);
+        BytesUtils.writeIntLittleEndian(changed, changed.size() - start);
+        changed.write(bytes, 0, 4);
+        return Files.write(folder.resolve("changed"), changed.toByteArray());
     }
 
     private Group row(int id, List<IntUnaryOperator> numbers, int longestList) {
