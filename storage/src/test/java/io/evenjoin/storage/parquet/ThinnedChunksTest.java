@@ -291,7 +291,7 @@ class ThinnedChunksTest {
                 n -> row.append(
                         "money",
                         Binary.fromConstantByteArray(ByteBuffer.allocate(12)
-                                .putInt(n - 2 >> 31)
+                                .putInt((n - 2) >> 31)
                                 .putLong(n - 2)
                                 .array())));
         unlessNull(numbers.get(5), id, n -> row.append("time", n * 1001L));
