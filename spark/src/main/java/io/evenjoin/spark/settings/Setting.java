@@ -105,8 +105,8 @@ public enum Setting {
     COPY_CHUNKS(
             "copyChunks",
             "auto",
-            "Whether a streamed join copies the large side's Parquet column chunks into the result without decoding them: auto"
-                    + " where that pays, always or never. Copied chunks keep their codec unless the write names one."),
+            "Whether a streamed join, or one that reads its keys first, takes rows straight from the input's Parquet column chunks"
+                    + " without decoding them: auto where that pays, always or never. Chunks that are copied whole keep their codec unless the write names one."),
     /** See journal/price-of-a-byte.md and journal/high-bytes.md. */
     SMALLEST_ENCODINGS(
             "smallestEncodings",
