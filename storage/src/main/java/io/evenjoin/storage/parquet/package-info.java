@@ -14,7 +14,9 @@
  *       within the {@code WriterLimits}.
  * </ol>
  *
- * The other classes each write one part of a format:
+ * Rows that are still in their input's pages go through {@code CopyingWriter} instead.
+ *
+ * <p>The other classes each write one part of a format:
  *
  * <pre>
  *   Parquet's encodings   RleBitPackingEncoder, DeltaEncoder, WholeByteEncoder, BinaryEncoder
