@@ -67,7 +67,9 @@ object SizeResultsByRows extends Rule[LogicalPlan] {
       table.stats.sizeInBytes <= (BigInt(conf.autoBroadcastJoinThreshold) * files.schema.defaultSize / 8).max(Setting.MIN_JOIN_BYTES.number(conf))
 
   private def values(table: HadoopFsRelation): BigInt = {
-    val ours = table.location.listFiles(Nil, Nil).flatMap(_.files).map(_.fileStatus).filter(file => OurName.matcher(file.getPath.getName).matches)
+    // The query may leave out a partition that cannot be listed.
+    val listed = Try(table.location.listFiles(Nil, Nil)).getOrElse(Nil).flatMap(_.files).map(_.fileStatus)
+    val ours = listed.filter(file => OurName.matcher(file.getPath.getName).matches)
     if (ours.isEmpty) 0
     else {
       lazy val hadoop = table.sparkSession.sessionState.newHadoopConfWithOptions(table.options)

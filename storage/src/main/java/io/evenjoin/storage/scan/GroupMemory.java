@@ -29,7 +29,7 @@ final class GroupMemory {
     }
 
     /** @param rows how many of the row group's rows are read */
-    void enter(InputParquetFile file, RowGroup group, List<ColumnMetaData> chunks, long rows) {
+    void enter(Footer footer, RowGroup group, List<ColumnMetaData> chunks, long rows) {
         leave();
         long dictionaryBytes = 0;
         long pageBytes = 0;
@@ -42,7 +42,7 @@ final class GroupMemory {
         }
         memory.expectRows(allBytes / group.getNum_rows());
         if (rows < group.getNum_rows() && dictionaryBytes >= MIN_SHARED_BYTES) {
-            shared = SharedDictionaries.join(file.shared(), Footer.startOf(chunks.get(0)));
+            shared = SharedDictionaries.join(footer.index(), Footer.startOf(chunks.get(0)));
             memory.expectShared(shared, dictionaryBytes);
             dictionaryBytes = 0;
         }

@@ -166,10 +166,6 @@ public final class InputParquetFile implements AutoCloseable {
         return known.get();
     }
 
-    SharedFile shared() {
-        return shared;
-    }
-
     GroupMemory memory() {
         return memory;
     }

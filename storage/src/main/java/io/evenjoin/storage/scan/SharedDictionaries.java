@@ -9,7 +9,8 @@ import java.util.function.Supplier;
 final class SharedDictionaries {
     private static final Map<Key, SharedDictionaries> IN_USE = new HashMap<>();
 
-    private record Key(SharedFile file, long firstChunkStart) {}
+    /** Tasks have one index only if they belong to one scan, and have seen the same footer. */
+    private record Key(FooterIndex file, long firstChunkStart) {}
 
     private static final class Slot {
         final Turns turns = new Turns();
@@ -24,7 +25,7 @@ final class SharedDictionaries {
         this.key = key;
     }
 
-    static SharedDictionaries join(SharedFile file, long firstChunkStart) {
+    static SharedDictionaries join(FooterIndex file, long firstChunkStart) {
         synchronized (IN_USE) {
             SharedDictionaries shared = IN_USE.computeIfAbsent(new Key(file, firstChunkStart), SharedDictionaries::new);
             shared.readers++;

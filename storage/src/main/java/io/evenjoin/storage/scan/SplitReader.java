@@ -207,7 +207,7 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
         early.openGroup(group, rowsToSkip, rows);
         late.openGroup(group, rowsToSkip, rows);
         memory.enter(
-                file,
+                footer,
                 group,
                 Stream.concat(early.chunks(group), late.chunks(group)).toList(),
                 rows);
