@@ -82,6 +82,10 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Small files in partitioned results](regrouped-files.md): tasks park their small shares, and a further stage writes them by folder.
 - [Verifying a result of very many files](verify-at-scale.md): linear in the files, and one range of keys at a time.
 - [One table for each executor](streamed-join.md): the streamed join.
+- [The planner counts stored bytes and order](stored-width.md): a clustered log was shuffled into a result of seven times the size.
+- [Wide row groups, large footers and large values](waiting-for-memory.md): tasks share what they can, and wait for the rest.
+- [Thousands of output folders](thousands-of-folders.md)
+- [A hot key that is larger than the disks](hot-key-in-waves.md): compression first, and then several waves for one key.
 - [Copying the large side's column chunks](copied-chunks.md)
 - [Smaller encodings where a result is replicated or remote](price-of-a-byte.md)
 - [Page indexes](page-indexes.md)

@@ -50,4 +50,4 @@ take everything between two tiles, and with no memory a spilling bucket makes fr
 
 The scan, the shuffle writer and the smallest writer cannot shrink: a page has its size, and a map task's frames must be the same in every attempt.
 They ask for their memory, which makes Spark spill and evict; if it still has too little, they go on, as Spark's own Parquet reader and writer do
-without asking. The map of a task's partition folders is not charged.
+without asking. The scan has since learnt [to wait](waiting-for-memory.md). The map of a task's partition folders is not charged.
