@@ -176,7 +176,7 @@ final class BandWindows {
     }
 
     /** Returns 1 if the band allows the pair and otherwise 0, without a branch on the values. */
-    private int allowed(int outerRow, int innerRow) {
+    int allowed(int outerRow, int innerRow) {
         int byFirst = inOrder(innerFirst[innerRow] ^ inversion, outerFirst[outerRow] ^ inversion, first.strict());
         return hasSecond
                 ? byFirst

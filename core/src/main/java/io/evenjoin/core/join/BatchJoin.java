@@ -15,15 +15,25 @@ import java.util.BitSet;
 public final class BatchJoin {
     private BatchJoin() {}
 
+    /** Lists the pairs of an inner join under a condition. It returns no tiles. */
+    public static OutputBatches listed(JoinSpec spec, PairFilter filter, Both<Batch> batches) {
+        return pairs(spec, filter, batches, Both.of(side -> new BitSet()), /* memoryBytes= */ 0);
+    }
+
     /** @param matched gets the rows that find a match, on the sides that the join's type tracks */
     public static OutputBatches pairs(JoinSpec spec, PairFilter filter, Both<Batch> batches, Both<BitSet> matched) {
+        return pairs(spec, filter, batches, matched, spec.tuning().joinMemoryBytes());
+    }
+
+    private static OutputBatches pairs(
+            JoinSpec spec, PairFilter filter, Both<Batch> batches, Both<BitSet> matched, long memoryBytes) {
         Both<LoadedSlice> sides = Both.of(side -> new LoadedSlice(batches.on(side), matched.on(side), 0));
         KeyGroups groups = KeyGroups.of(batches, spec.keys(), spec.hash());
         PairAccounting accounting = new PairAccounting(
                 spec, (long) batches.left().rows() * batches.right().rows());
         accounting.grouped(batches, groups);
         TaskResources none = new TaskResources(
-                0,
+                memoryBytes,
                 () -> {
                     throw new IllegalStateException("The kernel spills nothing");
                 },

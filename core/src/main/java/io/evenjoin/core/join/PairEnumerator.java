@@ -21,6 +21,7 @@ import java.util.Arrays;
  *   a filter                         RowPairs: each outer row in turn beside all the key's inner rows
  *   a band                           RowPairs: each outer row in turn beside its window of them (BandWindows)
  *   wide windows under an aggregate  Tiles that cover them (WindowTiles)
+ *   a condition that many pairs pass Tiles where all of them do, and RowPairs for the rest (PassingPairs)
  * </pre>
  */
 final class PairEnumerator implements OutputBatches {
@@ -42,6 +43,7 @@ final class PairEnumerator implements OutputBatches {
     private final PairAccounting accounting;
     private final TaskResources resources;
     private final BandWindows windows;
+    private final PassingPairs passing;
     private final Side outerSide;
     private final Members outer;
     private final Members inner;
@@ -52,12 +54,15 @@ final class PairEnumerator implements OutputBatches {
     private int listLimit;
     private int tries = FIRST_TRIES;
     private int group;
-    private WindowTiles windowTiles;
+
+    /** Null, or what another kernel makes of the current group. */
+    private OutputBatches delegated;
 
     /** Whether tiles have covered the current group's windows, so that only their tied pairs are left to list. */
     private boolean isTiled;
 
-    // Where listing stopped inside the current group.
+    // Whether listing has begun inside the current group, and where it stopped.
+    private boolean isListing;
     private int outerDone;
     private int innerDone;
 
@@ -77,6 +82,7 @@ final class PairEnumerator implements OutputBatches {
         this.accounting = accounting;
         this.resources = resources;
         this.windows = windows;
+        passing = new PassingPairs(spec, filter, sides, windows, accounting, resources);
         outerSide = BandWindows.outerSide(spec);
         outer = groups.members().on(outerSide);
         inner = groups.members().on(outerSide.other());
@@ -94,15 +100,15 @@ final class PairEnumerator implements OutputBatches {
     @Override
     public OutputBatch next() {
         while (group < groups.count() || listed > 0) {
-            while (group < groups.count() && !isFull() && !isTile()) {
+            while (group < groups.count() && !isFull() && isListed()) {
                 if (!listWholeProducts()) {
                     listGroup();
                 }
             }
             if (group < groups.count() && !isFull()) {
-                Tile tile = windowTiles == null ? takeTile() : takeWindowTile();
-                if (tile != null) {
-                    return tile;
+                OutputBatch output = delegated == null ? takeTile() : takeDelegated();
+                if (output != null) {
+                    return output;
                 }
                 continue;
             }
@@ -172,6 +178,7 @@ final class PairEnumerator implements OutputBatches {
     private void listGroup() {
         int outerFrom = outer.starts()[group];
         int outerCount = outer.rows(group);
+        isListing = true;
         for (; outerDone < outerCount; outerDone++, innerDone = 0, tries = FIRST_TRIES) {
             int outerRow = outer.positions()[outerFrom + outerDone];
             if (!spec.type().emitsPairs()) {
@@ -185,6 +192,7 @@ final class PairEnumerator implements OutputBatches {
             }
         }
         outerDone = 0;
+        isListing = false;
         isTiled = false;
         group++;
     }
@@ -289,15 +297,21 @@ final class PairEnumerator implements OutputBatches {
                 count);
     }
 
-    /** Whether the current group is emitted as tiles. */
-    private boolean isTile() {
-        if (windowTiles == null && !isTiled && outerDone + innerDone == 0 && hasWideWindows()) {
-            windowTiles = new WindowTiles(sides, outerSide, groups, group, windows);
+    /** Whether the current group's pairs are listed here. At its start, it may be given to another kernel. */
+    private boolean isListed() {
+        if (spec.conditional() && delegated == null && !isTiled && !isListing) {
+            delegated = otherKernel();
         }
-        if (windowTiles != null) {
-            return true;
+        return delegated == null
+                && (groups.pairs(group) < minTilePairs || outer.rows(group) <= 1 || inner.rows(group) <= 1);
+    }
+
+    private OutputBatches otherKernel() {
+        if (hasWideWindows()) {
+            isTiled = true;
+            return new WindowTiles(sides, outerSide, groups, group, windows);
         }
-        return groups.pairs(group) >= minTilePairs && outer.rows(group) > 1 && inner.rows(group) > 1;
+        return passing.pays(groups, group) ? passing.of(groups, group) : null;
     }
 
     private boolean hasWideWindows() {
@@ -309,15 +323,15 @@ final class PairEnumerator implements OutputBatches {
         return groups.pairs(group) > leastPairs && windows.pairs(group) > leastPairs && windows.isExact();
     }
 
-    /** Returns the next tile of the current group's windows, or null after the last. */
-    private Tile takeWindowTile() {
+    /** Returns the other kernel's next output. After the last it returns null, and moves on unless ties are left. */
+    private OutputBatch takeDelegated() {
         resources.stopIfKilled();
-        Tile tile = windowTiles.next();
-        if (tile == null) {
-            windowTiles = null;
-            isTiled = true;
+        OutputBatch output = delegated.next();
+        if (output == null) {
+            delegated = null;
+            group += isTiled ? 0 : 1;
         }
-        return tile;
+        return output;
     }
 
     private Tile takeTile() {

@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.join.MatchedRows.LoadedSlice;
 import io.evenjoin.core.key.KeyGroups;
 import io.evenjoin.core.key.KeyGroups.Members;
+import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.Tile;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
  *                 a a a a e e . .
  * </pre>
  */
-final class WindowTiles {
+final class WindowTiles implements OutputBatches {
     private final Both<LoadedSlice> sides;
     private final Side outerSide;
     private final int[] outerRows;
@@ -61,7 +62,8 @@ final class WindowTiles {
     }
 
     /** Returns the next tile, whose rows it marks as matched, or null at the end. */
-    Tile next() {
+    @Override
+    public Tile next() {
         while (!parts.isEmpty()) {
             Part part = parts.pop();
             int[] whole = divide(part);

@@ -12,7 +12,6 @@ import io.evenjoin.core.spec.JoinSpec;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -92,11 +91,10 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
                 tested += candidates.count();
                 return filter.retain(candidates);
             };
-            OutputBatches outputs = BatchJoin.pairs(
+            OutputBatches outputs = BatchJoin.listed(
                     spec.allPairs(spec.band().bounds()),
                     counting,
-                    sample.map(RowSample::batch),
-                    Both.of(side -> new BitSet()));
+                    sample.map(RowSample::batch));
             for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
                 add((RowPairs) output);
             }

@@ -40,7 +40,10 @@ enum Condition {
     BEFORE_AND_NEAR,
     /** The times are ranks. Of rows with the same odd one, the place says which is earlier. */
     RANKED_BEFORE,
-    RANKED_WINDOW;
+    RANKED_WINDOW,
+    /** All pairs pass but those of one place. */
+    ELSEWHERE,
+    BEFORE_AND_ELSEWHERE;
 
     /** Those with a band that as-of joins draw. */
     static Condition[] banded() {
@@ -69,6 +72,8 @@ enum Condition {
             case WINDOW_AND_NEAR -> LEFT_IN_WINDOW.holds(left, right) && NEAR.holds(left, right);
             case WINDOW_UNLESS_ENDLESS ->
                 LEFT_IN_WINDOW.holds(left, right) && neitherIsEndless(left.time(), right.end());
+            case ELSEWHERE -> left.place() != right.place();
+            case BEFORE_AND_ELSEWHERE -> BEFORE.holds(left, right) && ELSEWHERE.holds(left, right);
             case RANKED_BEFORE -> isAtMost(left.time(), left.place(), right.time(), right.place());
             case RANKED_WINDOW ->
                 isAtMost(right.time(), right.place(), left.time(), left.place())
@@ -101,8 +106,8 @@ enum Condition {
 
     private List<Band.Bound> bounds() {
         return switch (this) {
-            case NONE, FILTER, FILTER_THAT_NONE_PASS, NEAR -> List.of();
-            case BEFORE, BEFORE_AND_FILTER, BEFORE_AND_NEAR -> List.of(bound(LEFT, TIME, TIME, true));
+            case NONE, FILTER, FILTER_THAT_NONE_PASS, NEAR, ELSEWHERE -> List.of();
+            case BEFORE, BEFORE_AND_FILTER, BEFORE_AND_NEAR, BEFORE_AND_ELSEWHERE -> List.of(bound(LEFT, TIME, TIME, true));
             case LEFT_IN_WINDOW, WINDOW_AND_FILTER, WINDOW_AND_NEAR, WINDOW_UNLESS_ENDLESS, RANKED_WINDOW ->
                 List.of(bound(RIGHT, TIME, TIME, false), bound(LEFT, TIME, END, false));
             case RANKED_BEFORE -> List.of(bound(LEFT, TIME, TIME, false));
@@ -117,7 +122,7 @@ enum Condition {
                 || this == WINDOW_AND_FILTER
                 || this == BEFORE_AND_FILTER
                 || this == WINDOW_UNLESS_ENDLESS
-                || isRanked()
+                || compareTo(RANKED_BEFORE) >= 0
                 || readsPlaces();
     }
 

@@ -44,6 +44,19 @@ class ConditionsTest {
         Seeds.check(CASES, random -> check(job(type, Condition.NONE, random).asOf(ranked(random)), random));
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"INNER", "FULL"})
+    void pairsThatAllPassBecomeTiles(JoinType type) {
+        List<Boolean> tiled = Seeds.check(CASES, random -> {
+            Condition condition = pick(
+                    random, Condition.ELSEWHERE, Condition.BEFORE_AND_ELSEWHERE, Condition.BEFORE, ranked(random));
+            return check(job(type, condition, random), random);
+        });
+        if (Seeds.runsAllCases()) {
+            assertThat(tiled).contains(true);
+        }
+    }
+
     private static Condition ranked(Random random) {
         return pick(random, Condition.RANKED_BEFORE, Condition.RANKED_WINDOW);
     }

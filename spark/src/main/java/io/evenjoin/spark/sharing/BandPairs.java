@@ -12,7 +12,6 @@ import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.result.Tile.Chunk;
 import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -84,7 +83,7 @@ final class BandPairs {
             Chunk chunk = tile.chunk(side);
             return gatherers.on(side).gather(chunk.batch(), chunk.positions(), chunk.from(), chunk.to());
         });
-        OutputBatches found = BatchJoin.pairs(spec, RowPairs::count, copies, Both.of(side -> new BitSet()));
+        OutputBatches found = BatchJoin.listed(spec, RowPairs::count, copies);
         for (OutputBatch next = found.next(); next != null; next = found.next()) {
             RowPairs pairs = (RowPairs) next;
             for (Side side : Side.values()) {
