@@ -16,6 +16,7 @@ import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType.Unpaired;
 import io.evenjoin.core.task.TileShare;
+import io.evenjoin.core.task.WorkUnit.Horizon;
 import java.util.BitSet;
 import java.util.List;
 
@@ -33,6 +34,8 @@ final class BufferJoin {
     private final Side smaller;
     private final Both<List<Slice>> slices;
     private final TileShare share;
+    private final Horizon horizon;
+    private final BitSet farRows = new BitSet();
     private Grouped grouped;
 
     /**
@@ -42,11 +45,13 @@ final class BufferJoin {
     private record Grouped(Both<Slice> slices, KeyGroups groups, BandWindows windows, NearestPartners nearest) {}
 
     BufferJoin(JoinSpec spec, PairFilter filter, Both<SpillableBuffer> buffers, TaskResources resources) {
-        this(spec, filter, buffers, TileShare.WHOLE, resources);
+        this(spec, filter, buffers, TileShare.WHOLE, null, resources);
     }
 
+    /** @param horizon null if the right buffer has all rows that may be a partner */
     BufferJoin(
-            JoinSpec spec, PairFilter filter, Both<SpillableBuffer> buffers, TileShare share, TaskResources resources) {
+            JoinSpec spec, PairFilter filter, Both<SpillableBuffer> buffers, TileShare share, Horizon horizon, TaskResources resources) {
+        this.horizon = horizon;
         this.share = share;
         this.spec = spec;
         this.filter = TieFilter.of(spec, filter);
@@ -125,6 +130,14 @@ final class BufferJoin {
         int[] firstRows = slices.right().stream().mapToInt(Slice::firstRow).toArray();
         slices.left().forEach(left -> nearest(left).markPartners(rows, firstRows));
         return rows;
+    }
+
+    /**
+     * Returns the left rows that have no partner nearer than the {@link Horizon}. They count as matched, so that nothing
+     * pads them. Call it once the pairs are exhausted, or after {@link #nearestRightRows}.
+     */
+    BitSet farRows() {
+        return farRows;
     }
 
     /** Returns the side's unpaired rows, beside padding. Call it once the pairs are exhausted. */
@@ -214,8 +227,22 @@ final class BufferJoin {
             candidates += ready.groups().pairs();
             nearest.offer(ready.nearest().byLeftRow());
         }
+        if (horizon != null) {
+            nearest.dropFrom(horizon.value());
+            markFarRows(left, nearest);
+        }
         accounting.rejected(candidates - nearest.count());
         return nearest;
+    }
+
+    private void markFarRows(Slice left, NearestPairs nearest) {
+        int rows = buffers.left().load(left).rows();
+        for (int row = 0, position = left.firstRow(); row < rows; row++, position++) {
+            if (!nearest.hasPartner(row) && share.group(LEFT, position) == share.group(RIGHT, 0)) {
+                farRows.set(position);
+                matches.left().rows().set(position);
+            }
+        }
     }
 
     private List<Both<Slice>> slicePairs() {

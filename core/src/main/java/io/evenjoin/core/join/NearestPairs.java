@@ -78,6 +78,19 @@ final class NearestPairs {
         }
     }
 
+    /** Forgets the partners that are not nearer than this value. */
+    void dropFrom(long horizon) {
+        for (int row = 0; row < slices.length; row++) {
+            if (first.lesser() == Side.RIGHT ? values[row] <= horizon : values[row] >= horizon) {
+                slices[row] = NONE;
+            }
+        }
+    }
+
+    boolean hasPartner(int row) {
+        return slices[row] != NONE;
+    }
+
     /** Returns how many left rows have a partner. */
     int count() {
         int count = 0;

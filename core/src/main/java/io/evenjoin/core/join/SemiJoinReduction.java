@@ -6,6 +6,8 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.TileShare;
+import io.evenjoin.core.task.WorkUnit.Horizon;
 import java.util.BitSet;
 import java.util.Iterator;
 
@@ -21,45 +23,57 @@ import java.util.Iterator;
  * </pre>
  *
  * The rows that are kept do not depend on the memory granted, since the first of fully tied rows wins in any slicing.
+ *
+ * <p>Under a {@link Horizon} it does the opposite: it keeps the left rows that a tile has found no partner for.
  */
-public final class SemiJoinReduction implements Iterator<Batch> {
+public final class SemiJoinReduction {
+    private final JoinSpec spec;
     private final Both<SpillableBuffer> buffers;
-    private final BitSet partners;
-    private final Iterator<Batch> all;
-    private final BatchBuilder kept;
-    private int firstRow;
+    private final Both<BitSet> kept;
 
-    public SemiJoinReduction(JoinSpec spec, PairFilter filter, Both<SpillableBuffer> buffers, TaskResources resources) {
+    /** @param horizon null to reduce the right side */
+    public SemiJoinReduction(
+            JoinSpec spec, PairFilter filter, Both<SpillableBuffer> buffers, Horizon horizon, TaskResources resources) {
+        this.spec = spec;
         this.buffers = buffers;
-        partners = new BufferJoin(spec, filter, buffers, resources).nearestRightRows();
-        all = buffers.right().batches();
-        kept = spec.newBatch(Side.RIGHT, 0);
+        BufferJoin join = new BufferJoin(spec, filter, buffers, TileShare.WHOLE, horizon, resources);
+        BitSet partners = join.nearestRightRows();
+        kept = new Both<>(join.farRows(), horizon == null ? partners : new BitSet());
     }
 
     /** Returns the rows of a side that were read and are not kept, with their bytes at the side's mean width. */
     public Volume dropped(Side side) {
-        long rows = buffers.on(side).rows() - side.of(0, partners.cardinality());
+        long rows = buffers.on(side).rows() - kept.on(side).cardinality();
         return rows == 0
                 ? Volume.NONE
                 : new Volume((double) rows, (double) rows * buffers.on(side).meanRowBytes());
     }
 
-    @Override
-    public boolean hasNext() {
-        return firstRow < partners.length();
-    }
+    /** Returns the rows of a side that are kept. Each batch is valid until the next is asked for. */
+    public Iterator<Batch> kept(Side side) {
+        BitSet wanted = kept.on(side);
+        Iterator<Batch> all = buffers.on(side).batches();
+        BatchBuilder rows = spec.newBatch(side, 0);
+        return new Iterator<>() {
+            private int firstRow;
 
-    /** Returns the next right rows that are kept, which are valid until the next call. */
-    @Override
-    public Batch next() {
-        kept.clear();
-        while (kept.rows() == 0) {
-            Batch batch = all.next();
-            int[] positions =
-                    partners.get(firstRow, firstRow + batch.rows()).stream().toArray();
-            kept.gather(batch, positions, 0, positions.length);
-            firstRow += batch.rows();
-        }
-        return kept.build();
+            @Override
+            public boolean hasNext() {
+                return firstRow < wanted.length();
+            }
+
+            @Override
+            public Batch next() {
+                rows.clear();
+                while (rows.rows() == 0) {
+                    Batch batch = all.next();
+                    int[] positions =
+                            wanted.get(firstRow, firstRow + batch.rows()).stream().toArray();
+                    rows.gather(batch, positions, 0, positions.length);
+                    firstRow += batch.rows();
+                }
+                return rows.build();
+            }
+        };
     }
 }

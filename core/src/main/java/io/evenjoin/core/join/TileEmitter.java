@@ -101,8 +101,15 @@ final class TileEmitter {
         }
         return pairsAndPadding(join, Side.LEFT)
                 .then(() -> padOrReportMatches(join, Side.RIGHT))
+                .thenRun(() -> deferFarRows(join.farRows().cardinality()))
                 .thenRun(buffers.left()::discard)
                 .thenRun(buffers.right()::discard);
+    }
+
+    /** Whichever unit owns their padding takes far rows for matched, and counts them as omitted. This undoes that. */
+    private void deferFarRows(long rows) {
+        counters.left().deferred += rows;
+        counters.left().omitted -= spec.type().tracksMatches(Side.LEFT) ? rows : 0;
     }
 
     /** Takes the place of {@link #emit} in a dry run. */

@@ -96,7 +96,7 @@ public final class TileJoin {
     }
 
     private OutputBatches join(WorkUnit.Chunks chunks, Both<SpillableBuffer> buffers) {
-        BufferJoin join = new BufferJoin(spec, filter, buffers, chunks.share(), resources);
+        BufferJoin join = new BufferJoin(spec, filter, buffers, chunks.share(), chunks.horizon(), resources);
         Volume output = dry ? join.estimate(chunks.budget()) : join.estimateNear(chunks.budget(), chunks.budget());
         if (output.exceeds(chunks.budget())) {
             emitter.leaveUndone(List.of(), new Remainder(0, output));

@@ -60,13 +60,21 @@ final class BandPlanner {
 
     /** Estimates the pairs that the key's tiles will examine. Without a band they follow from its counts. */
     double pairs(KeyCount key) {
+        return pairs(key, spec.mostCandidates());
+    }
+
+    /** The same if no row of an as-of join found a partner. A bucket defers a key by that. */
+    double worstPairs(KeyCount key) {
+        return pairs(key, Double.POSITIVE_INFINITY);
+    }
+
+    private double pairs(KeyCount key, double mostCandidates) {
         if (spec.isPlainAsOf()) {
             return (double) key.leftRows();
         }
         return spec.band().exists() && spec.visitsPairs()
                 ? (double) key.leftRows()
-                        * (double) key.rightRows()
-                        * estimateOf(key).selectivity()
+                        * Math.min((double) key.rightRows() * estimateOf(key).selectivity(), mostCandidates)
                 : spec.pairs(key.leftRows(), key.rightRows());
     }
 
@@ -84,7 +92,7 @@ final class BandPlanner {
                 Both<BandSample> samples = Both.of(side -> sample(side, rows.on(side), (double) key.rows(side)));
                 boundaries.put(
                         key.hash(),
-                        BandSample.boundaries(spec, samples, limits, Both.of(side -> mostRanges(key, side))));
+                        BandSample.boundaries(spec, samples, limits, Both.of(side -> mostRanges(key, side)), spec.mostCandidates()));
             }
         }
         return boundaries;
@@ -104,7 +112,7 @@ final class BandPlanner {
     private Estimate estimate(Both<BandRows> rows) {
         return new Estimate(
                 rows,
-                isSampled(rows) ? sample(Side.LEFT, rows.left(), 1).pairs(sample(Side.RIGHT, rows.right(), 1)) : 0);
+                isSampled(rows) ? sample(Side.LEFT, rows.left(), 1).pairs(sample(Side.RIGHT, rows.right(), 1), Double.POSITIVE_INFINITY) : 0);
     }
 
     private BandSample sample(Side side, BandRows rows, double standsFor) {

@@ -45,8 +45,9 @@ public record BandSample(Band band, Side side, long[][] values, double rowsEach)
         return new BandSample(band, side, values, (double) rows / size);
     }
 
-    public double pairs(BandSample other) {
-        return Arrays.stream(partners(other)).sum() * rowsEach;
+    /** @param mostCandidates for each of these rows */
+    public double pairs(BandSample other, double mostCandidates) {
+        return Arrays.stream(partners(other, mostCandidates)).sum() * rowsEach;
     }
 
     /**
@@ -54,10 +55,13 @@ public record BandSample(Band band, Side side, long[][] values, double rowsEach)
      * boundaries too, because a left block's tile must fetch all the right rows of its range.
      */
     public static Both<long[]> boundaries(
-            JoinSpec spec, Both<BandSample> samples, TaskLimits limits, Both<Integer> maxSubPartitions) {
+            JoinSpec spec, Both<BandSample> samples, TaskLimits limits, Both<Integer> maxSubPartitions, double mostCandidates) {
         double taskPairs = spec.visitsPairs() && !spec.isPlainAsOf() ? limits.taskPairs() : Double.POSITIVE_INFINITY;
-        Both<long[]> own = Both.of(side -> samples.on(side)
-                .boundaries(samples.on(side.other()), limits.taskRows(), taskPairs, maxSubPartitions.on(side)));
+        Both<long[]> own = Both.of(side -> {
+            BandSample sample = samples.on(side);
+            double[] partners = sample.partners(samples.on(side.other()), mostCandidates);
+            return sample.boundaries(partners, limits.taskRows(), taskPairs, maxSubPartitions.on(side));
+        });
         LongStream added = spec.band().asOf() ? Arrays.stream(own.right()).distinct() : LongStream.empty();
         return new Both<>(
                 LongStream.concat(Arrays.stream(own.left()), added).sorted().toArray(), own.right());
@@ -67,9 +71,9 @@ public record BandSample(Band band, Side side, long[][] values, double rowsEach)
      * Returns range boundaries that divide this side into sub-partitions of about equal load. A value with more than
      * one sub-partition's load is repeated, and so gets several.
      */
-    private long[] boundaries(BandSample other, long taskRows, double taskPairs, int maxSubPartitions) {
-        double[] tasks = Arrays.stream(partners(other))
-                .map(partners -> rowsEach * (1.0 / (double) taskRows + partners / taskPairs))
+    private long[] boundaries(double[] partners, long taskRows, double taskPairs, int maxSubPartitions) {
+        double[] tasks = Arrays.stream(partners)
+                .map(each -> rowsEach * (1.0 / (double) taskRows + each / taskPairs))
                 .toArray();
         double total = Arrays.stream(tasks).sum();
         int subPartitions = (int) Math.max(1, Math.min(maxSubPartitions, Math.ceil(total * SUB_PARTITIONS_PER_TASK)));
@@ -90,7 +94,7 @@ public record BandSample(Band band, Side side, long[][] values, double rowsEach)
     /**
      * Estimates each sampled row's partners: the other side's rows, less those that fail either bound. Few fail both.
      */
-    private double[] partners(BandSample other) {
+    private double[] partners(BandSample other, double most) {
         int count = other.values[0].length;
         double[] partners = new double[values[0].length];
         Arrays.fill(partners, count);
@@ -107,7 +111,7 @@ public record BandSample(Band band, Side side, long[][] values, double rowsEach)
             }
         }
         return Arrays.stream(partners)
-                .map(each -> Math.max(0, each) * other.rowsEach)
+                .map(each -> Math.min(Math.max(0, each) * other.rowsEach, most))
                 .toArray();
     }
 }

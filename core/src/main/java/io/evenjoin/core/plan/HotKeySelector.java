@@ -72,7 +72,7 @@ record HotKeySelector(JoinSpec spec, BandPlanner band, TaskLimits limits, Both<L
         KeyCount key = seen.plus(new KeyCount(seen.hash(), moreLeft, moreRight));
         return spec.isLazy() && spec.visitsPairs() && !spec.isPlainAsOf()
                 ? (double) key.leftRows() * (double) key.rightRows()
-                : band.pairs(key);
+                : band.worstPairs(key);
     }
 
     private Comparator<KeyCount> heaviestFirst() {

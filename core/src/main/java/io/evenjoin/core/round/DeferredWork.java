@@ -15,12 +15,15 @@ import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.core.task.TaskLimits;
+import io.evenjoin.core.task.WorkUnit;
+import io.evenjoin.core.tiling.Tiler;
 import io.evenjoin.core.tiling.Tiling;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +35,7 @@ import java.util.Set;
  *   what is deferred                                    its route in the next round
  *   a hot key whose shuffle blocks are too large        more sub-partitions
  *   an as-of join's key with too many right rows        a block for each left chunk and each reduced right part
+ *   its far left rows, with all its right rows          ranges, of which a tile then gets all that it may need
  *   a hot key that a bucket's task discovered           sub-partitions of its own
  *   the keys left when a bucket's budget ran out        new buckets, by another hash
  *   a bucket that is too large for a task to fetch      the same, but sub-partitions for its dominant keys
@@ -45,11 +49,18 @@ final class DeferredWork {
     private final Map<Long, KeyCount> keys = new LinkedHashMap<>();
     private final Map<Long, Both<long[]>> boundaries = new HashMap<>();
     private final Set<Long> reduced = new HashSet<>();
+    private final Map<Long, FarRows> farRows = new HashMap<>();
 
     /** For each bucket, the {@link KeyOrder rank} below which this round joined its keys. The rest are deferred. */
     private final long[] joinedBelow;
 
     private final List<Source> sources = new ArrayList<>();
+
+    /** The far rows of one key, and the mappers that find them again: one for a tile, also if it ran in shares. */
+    private static final class FarRows {
+        final Set<Source> sources = new LinkedHashSet<>();
+        long rows;
+    }
 
     DeferredWork(Planner planner, JobSize jobSize, ShuffleCounts counts, RowAccounting accounting) {
         this.planner = planner;
@@ -75,12 +86,35 @@ final class DeferredWork {
             boundaries.put(key.hash(), byRange.boundaries());
         }
         for (Side side : Side.values()) {
-            int subPartitionsByRange = boundaries.containsKey(key.hash())
-                    ? boundaries.get(key.hash()).on(side).length + 1
-                    : 0;
-            sources.addAll(new RepartitionPlanner(planner, limits, counts)
-                    .sources(key, side, blocks.on(side), subPartitionsByRange));
+            repartition(key, side, blocks.on(side), limits);
         }
+    }
+
+    private void repartition(KeyCount key, Side side, List<ShuffleBlock> blocks, TaskLimits limits) {
+        int subPartitionsByRange =
+                boundaries.containsKey(key.hash()) ? boundaries.get(key.hash()).on(side).length + 1 : 0;
+        sources.addAll(new RepartitionPlanner(planner, limits, counts).sources(key, side, blocks, subPartitionsByRange));
+    }
+
+    /** Notes the left rows that a tile has found no partner for within its horizon. */
+    void addFarRows(WorkUnit tile, long rows) {
+        FarRows far = farRows.computeIfAbsent(tile.horizon().key(), any -> new FarRows());
+        far.rows += rows;
+        far.sources.add(new Source(
+                tile.fetch(), new TaskCost(tile.fetch(), List.of()), /* reduces= */ true, null, tile.horizon()));
+    }
+
+    /** Defers a key's far rows with all its right rows, once its tiles have run. Returns false if it has none. */
+    boolean addFarKey(KeyCount key, Both<List<ShuffleBlock>> blocks, TaskLimits limits) {
+        FarRows far = farRows.get(key.hash());
+        if (far == null) {
+            return false;
+        }
+        keys.put(key.hash(), new KeyCount(key.hash(), far.rows, key.rightRows()));
+        boundaries.put(key.hash(), Tiler.ranges(planner.spec(), blocks, limits));
+        sources.addAll(far.sources);
+        repartition(key, Side.RIGHT, blocks.right(), limits);
+        return true;
     }
 
     /** Adds a tile's mappers in the order that {@link Routes.Reduced} relies on. */

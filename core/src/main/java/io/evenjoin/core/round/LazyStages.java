@@ -30,9 +30,10 @@ import org.roaringbitmap.RoaringBitmap;
  *   a bucket, or a tile that owns its padding    nobody needs to know
  *   a tile of a split key, no condition          all its rows match, if the mappers saw only one key on its route
  *   a tile of a split key, under a condition     it runs now without output, in the stage "match"
+ *   a tile with a horizon                        likewise, to learn whether it has far rows
  * </pre>
  *
- * The last kind runs a second time for its pairs. In a semi or anti join it has none, and its rows come from the
+ * The last kinds run a second time for their pairs. In a semi or anti join they have none, and the rows come from the
  * padding.
  */
 public final class LazyStages implements Stages {
@@ -88,7 +89,7 @@ public final class LazyStages implements Stages {
         boolean allMatch = !spec.conditional() && counts.hasOneKeyOnEachRoute();
         IdentityHashMap<WorkUnit, TileOutcome> matched = match(tasks.stream()
                 .flatMap(task -> task.units().stream())
-                .filter(unit -> triesCondition ? !unit.onlyPads() : unit.reportsMatches(spec.type()) && !allMatch)
+                .filter(unit -> triesCondition ? !unit.onlyPads() : unit.horizon() != null || (unit.reportsMatches(spec.type()) && !allMatch))
                 .toList());
         List<Finished> finished = new ArrayList<>();
         for (Task task : tasks) {

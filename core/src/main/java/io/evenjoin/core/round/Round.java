@@ -54,6 +54,7 @@ final class Round {
     private final ShuffleCounts counts;
     private final RowAccounting accounting;
     private final Map<KeyCount, Both<List<ShuffleBlock>>> hotKeys = new LinkedHashMap<>();
+    private final Set<Long> farKeys;
     private final TaskLimits limits;
     private final Tiler tiler;
     /** Pads the rows with null keys, and those of hot keys that the other side lacks, in the stage "join". */
@@ -79,7 +80,9 @@ final class Round {
     /** A tile that emitted nothing because its estimated output was over its budget. */
     private record OverBudget(WorkUnit.Chunks tile, Volume output) {}
 
-    Round(Planner planner, JobSize jobSize, ShuffleCounts counts, RowAccounting accounting, double coldKeyPairs) {
+    /** @param farKeys the hashes of an as-of join's keys of which only far rows are left. The round adds to them. */
+    Round(Planner planner, JobSize jobSize, ShuffleCounts counts, RowAccounting accounting, double coldKeyPairs, Set<Long> farKeys) {
+        this.farKeys = farKeys;
         this.planner = planner;
         this.jobSize = jobSize;
         this.counts = counts;
@@ -95,7 +98,7 @@ final class Round {
         TaskLimits ofTiles = counts.isOnOneWorker()
                 ? limits
                 : planner.limitsForReplication(limits, hotKeys.keySet(), jobSize.inputBytes());
-        tiler = new Tiler(planner, ofTiles, counts, new BroadcastPolicy(counts));
+        tiler = new Tiler(planner, ofTiles, counts, new BroadcastPolicy(counts), farKeys);
         budgets = new TileBudgets(planner.spec(), ofTiles);
         dryRuns = new DryRuns(planner.spec(), counts, limits, coldKeyPairs);
         deferredWork = new DeferredWork(planner, jobSize, counts, accounting);
@@ -111,6 +114,11 @@ final class Round {
         join(stages, Step.JOIN, planner.spec().defers() ? firstTasks() : settled(stages, firstTasks()));
         join(stages, Step.SPREAD, sharesOfOverBudget());
         join(stages, Step.PAD, paddingAfterTiles.tasks(stages));
+        hotKeys.forEach((key, blocks) -> {
+            if (deferredWork.addFarKey(key, blocks, limits)) {
+                farKeys.add(key.hash());
+            }
+        });
         return deferredWork;
     }
 
@@ -164,7 +172,7 @@ final class Round {
 
     /** Adds a hot key's pairs to the job's size, and returns the key's expected output. */
     private Volume recordPairs(KeyCount key, Both<List<ShuffleBlock>> blocks) {
-        double pairs = Tiler.pairs(planner.spec(), key, blocks);
+        double pairs = Tiler.pairs(planner.spec(), key, blocks, farKeys);
         jobSize.recordPairs(key.hash(), pairs);
         return TileBudgets.expectedOutput(planner.spec(), blocks.map(ShuffleCounts::total), pairs);
     }
@@ -218,7 +226,11 @@ final class Round {
             deferredWork.addHotKey(key, blocks, decision, limits);
             return List.of();
         }
-        accounting.tiled(tiling.key(), tiling.prunedPairs());
+        if (farKeys.contains(key.hash())) {
+            accounting.tiledAgain(tiling.key(), tiling.prunedPairs());
+        } else {
+            accounting.tiled(tiling.key(), tiling.prunedPairs());
+        }
         for (Side side : Side.values()) {
             if (tiling.shared().on(side)) {
                 paddingAfterTiles.add(side, blocks.on(side));
@@ -321,7 +333,9 @@ final class Round {
         if (!planner.spec().isLazy()) {
             jobSize.addEmitted(outcome);
         }
-        if (outcome.defersRows()) {
+        if (outcome.defersRows() && unit.horizon() != null) {
+            deferredWork.addFarRows(unit, outcome.rows().left().deferred());
+        } else if (outcome.defersRows()) {
             deferredWork.addRemainder(unit.fetch(), outcome, worker);
         } else if (unit instanceof WorkUnit.Chunks chunks && outcome.remainder().exists()) {
             overBudget.add(new OverBudget(chunks, outcome.remainder().output()));

@@ -6,7 +6,9 @@ import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.shuffle.ShuffleCounts;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -58,9 +60,10 @@ public final class Rounds {
         Planner planner = new Planner(fromEstimates.spec(), Both.of(counts::meanRowBytes));
         JobSize jobSize = new JobSize(planner.spec(), counts);
         double coldKeyPairs = DryRuns.mostPairsOfColdKey(planner.spec(), profile, counts.routes());
+        Set<Long> farKeys = new HashSet<>();
         while (counts.routes().round() <= MAX_ROUNDS) {
             accounting.beginRound(counts);
-            Round round = new Round(planner, jobSize, counts, accounting, coldKeyPairs);
+            Round round = new Round(planner, jobSize, counts, accounting, coldKeyPairs, farKeys);
             if (counts.routes().round() == 1) {
                 round.addUnrouted(unrouted.get());
             }

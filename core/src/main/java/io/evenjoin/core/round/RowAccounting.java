@@ -194,6 +194,11 @@ public final class RowAccounting {
 
     void tiled(HotKey key, BigInteger prunedPairs) {
         hotKeys.add(key);
+        tiledAgain(key, prunedPairs);
+    }
+
+    /** For the rest of a key that the report already has. */
+    void tiledAgain(HotKey key, BigInteger prunedPairs) {
         uncoveredPairs = uncoveredPairs.add(key.pairs()).subtract(prunedPairs);
     }
 

@@ -25,8 +25,13 @@ public interface Stages {
      * @param reduces whether the mapper routes only what a {@link io.evenjoin.core.join.SemiJoinReduction} keeps of
      *     them
      * @param keys null, or the only keys of the fetch that are routed, as {@link DeferredRows}
+     * @param horizon null, or that of the tile whose far rows are what the reduction keeps
      */
-    record Source(Fetch fetch, TaskCost cost, boolean reduces, DeferredRows.Keys keys) implements Serializable {
+    record Source(Fetch fetch, TaskCost cost, boolean reduces, DeferredRows.Keys keys, WorkUnit.Horizon horizon) implements Serializable {
+        Source(Fetch fetch, TaskCost cost, boolean reduces, DeferredRows.Keys keys) {
+            this(fetch, cost, reduces, keys, null);
+        }
+
         Source(Fetch fetch, TaskCost cost, boolean reduces) {
             this(fetch, cost, reduces, null);
         }

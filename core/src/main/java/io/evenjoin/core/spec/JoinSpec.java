@@ -34,6 +34,8 @@ public record JoinSpec(
         Both<Map<Integer, Dictionary>> dictionaries,
         int narrowerJoins)
         implements Serializable {
+    private static final int AS_OF_CANDIDATES = 16;
+
     /** A join without dictionaries. */
     public JoinSpec(
             JoinType type,
@@ -148,6 +150,14 @@ public record JoinSpec(
      */
     public boolean isPlainAsOf() {
         return band.asOf() && !hasOpenFilter();
+    }
+
+    /**
+     * The most candidates that the plan allows for each row. An as-of join stops at a row's partner, which is nearly
+     * always one of the first.
+     */
+    public double mostCandidates() {
+        return band.asOf() ? AS_OF_CANDIDATES : Double.POSITIVE_INFINITY;
     }
 
     /**

@@ -74,16 +74,26 @@ public sealed interface WorkUnit extends Serializable {
      *     pad them
      * @param share the part of the tile's pairs to join, usually all
      * @param budget the most output; a tile that estimates more emits nothing and reports its estimate
+     * @param horizon null, unless the tile of an as-of join has only the nearest right rows
      */
-    record Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared, TileShare share, Volume budget) implements WorkUnit {
+    record Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared, TileShare share, Volume budget, Horizon horizon) implements WorkUnit {
         public Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared) {
-            this(fetch, path, shared, TileShare.WHOLE, Volume.UNLIMITED);
+            this(fetch, path, shared, TileShare.WHOLE, Volume.UNLIMITED, null);
         }
 
         public Chunks withBudget(Volume output) {
-            return new Chunks(fetch, path, shared, share, output);
+            return new Chunks(fetch, path, shared, share, output, horizon);
         }
     }
+
+    /**
+     * Where the right rows begin that a tile of an as-of join lacks. A left row that finds no partner nearer than that is
+     * <i>far</i>, and is deferred to the next round.
+     *
+     * @param key the hash of the hot key
+     * @param value the nearest value of those rows in the first bound
+     */
+    record Horizon(long key, long value) implements Serializable {}
 
     /**
      * Rows of one side to pad, whose matches are all known: they have null keys or no partners, or all their tiles have
@@ -118,6 +128,11 @@ public sealed interface WorkUnit extends Serializable {
         public double inputBytes() {
             return (double) fetch.bytes() + split.size().bytes();
         }
+    }
+
+    /** Null for all units but some {@link Chunks}. */
+    default Horizon horizon() {
+        return null;
     }
 
     default boolean onlyPads() {

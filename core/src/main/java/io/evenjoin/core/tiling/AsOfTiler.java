@@ -4,6 +4,7 @@ import static io.evenjoin.core.batch.Side.LEFT;
 import static io.evenjoin.core.batch.Side.RIGHT;
 
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.plan.Grid;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.HotKey;
@@ -14,9 +15,12 @@ import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskLimits;
+import io.evenjoin.core.task.TileShare;
 import io.evenjoin.core.task.WorkUnit;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -37,7 +41,10 @@ import java.util.stream.LongStream;
  * </pre>
  *
  * The blocks' least and greatest values are those of real rows, so this is exact. Under most filters, or if two keys
- * share the route, no row is known to match, and no block is too early. If a tile then needs too many right rows, they
+ * share the route, no row is known to match, and no block is too early.
+ *
+ * <p>Under a filter, a tile then first gets only the nearest blocks, and a {@link WorkUnit.Horizon}. The few left rows that
+ * find no partner there come again in a later round, with all the blocks. If a tile needs too many right rows, they
  * are cut into parts for a {@link io.evenjoin.core.join.SemiJoinReduction}, and the next round has the same tiles with
  * what is left of them.
  */
@@ -48,6 +55,9 @@ final class AsOfTiler {
      */
     private static final double MAX_KEPT_BY_HALF = 0.75;
 
+    /** Before its first left row, a tile has at least the smallest task's rows divided by this: by default, 1,024. */
+    private static final int MARGINS_PER_SMALLEST_TASK = 4;
+
     private final JoinSpec spec;
     private final Band band;
     private final TaskLimits limits;
@@ -55,11 +65,14 @@ final class AsOfTiler {
     private final KeyCount key;
     private final boolean knowsMatches;
     private final boolean isReduced;
+    private final boolean triesNearest;
+    private final double mostCandidates;
     private final List<Both<List<ShuffleBlock>>> tiles = new ArrayList<>();
     private long rowsAffordable;
     private boolean tooCoarse;
 
-    AsOfTiler(JoinSpec spec, TaskLimits limits, ShuffleCounts counts, KeyCount key) {
+    /** @param isFar whether to give the tiles all the blocks that they may need, and not only the nearest */
+    AsOfTiler(JoinSpec spec, TaskLimits limits, ShuffleCounts counts, KeyCount key, boolean isFar) {
         this.spec = spec;
         this.limits = limits;
         this.counts = counts;
@@ -67,6 +80,13 @@ final class AsOfTiler {
         band = spec.band();
         knowsMatches = (!spec.filtered() || band.rejects() != Band.Rejects.ANY) && counts.isOneKey(key.hash());
         isReduced = counts.routes().isReduced(key.hash());
+        triesNearest = spec.hasOpenFilter() && !isFar && !isReduced;
+        mostCandidates = mostCandidates(spec, !triesNearest);
+    }
+
+    /** A far row has shown that the filter seldom passes for it. */
+    static double mostCandidates(JoinSpec spec, boolean isFar) {
+        return isFar ? Double.POSITIVE_INFINITY : spec.mostCandidates();
     }
 
     Tiling tile(Both<List<ShuffleBlock>> unsorted) {
@@ -78,9 +98,13 @@ final class AsOfTiler {
             halve(tileOf(blocks.left(), blocks.right()));
         }
         if (needsRepartitioning()) {
-            return BandTiler.repartition(spec, blocks, limits);
+            return BandTiler.repartition(spec, blocks, limits, mostCandidates);
         }
-        List<Tiling.TileParts> inParts = tiles.stream()
+        if (triesNearest && tiles.stream().map(this::nearest).anyMatch(tile -> rightParts(tile) > 1)) {
+            return new AsOfTiler(spec, limits, counts, key, /* isFar= */ true).tile(unsorted);
+        }
+        List<Both<List<ShuffleBlock>>> fetched = tiles.stream().map(this::nearest).toList();
+        List<Tiling.TileParts> inParts = fetched.stream()
                 .map(tile -> new Tiling.TileParts(tile.left(), Chunking.even(tile.right(), rightParts(tile))))
                 .toList();
         if (inParts.stream().anyMatch(tile -> tile.right().count() > 1)) {
@@ -88,13 +112,18 @@ final class AsOfTiler {
         }
         KeyPath path = new Grid(1, 1).path(key);
         Both<Boolean> shared = new Both<>(false, true);
-        List<Task> tasks = tiles.stream()
-                .map(tile -> Task.of(
-                        new WorkUnit.Chunks(counts.fetch(tile), path, shared), BandTiler.pairs(spec, tile), List.of()))
-                .toList();
-        int rightChunks = (int) tiles.stream().map(Both::right).distinct().count();
+        List<Task> tasks = new ArrayList<>();
+        for (int i = 0; i < tiles.size(); i++) {
+            Both<List<ShuffleBlock>> tile = fetched.get(i);
+            WorkUnit.Horizon horizon = horizon(tiles.get(i).right(), tile.right());
+            tasks.add(Task.of(
+                    new WorkUnit.Chunks(counts.fetch(tile), path, shared, TileShare.WHOLE, Volume.UNLIMITED, horizon),
+                    BandTiler.pairs(spec, tile, mostCandidates),
+                    List.of()));
+        }
+        int rightChunks = (int) fetched.stream().map(Both::right).distinct().count();
         HotKey report = counts.describe(key, path, /* broadcast= */ false, new Both<>(tiles.size(), rightChunks));
-        BigInteger pruned = tiles.stream().map(BandTiler::area).reduce(BandTiler.area(blocks), BigInteger::subtract);
+        BigInteger pruned = fetched.stream().map(BandTiler::area).reduce(BandTiler.area(blocks), BigInteger::subtract);
         return new Tiling.Tiles(report, shared, tasks, pruned);
     }
 
@@ -126,28 +155,85 @@ final class AsOfTiler {
         return ofRight > BandTiler.TOLERATED_OVERLOAD ? Math.min((long) Math.ceil(ofRight), most) : 1;
     }
 
-    private void halve(Both<List<ShuffleBlock>> tile) {
+    /** @param whole has all the right blocks that may be needed */
+    private void halve(Both<List<ShuffleBlock>> whole) {
         if (needsRepartitioning()) {
             return;
         }
+        Both<List<ShuffleBlock>> tile = nearest(whole);
         double ofLeft = Math.max(
-                overload(tile.left()), BandTiler.pairs(spec, tile) / limits.taskPairs() / (double) rightParts(tile));
+                overload(tile.left()), BandTiler.pairs(spec, tile, mostCandidates) / limits.taskPairs() / (double) rightParts(tile));
         double ofRight = overload(tile.right());
         if (tile.left().size() > 1 && ofLeft + ofRight > 1) {
             List<Both<List<ShuffleBlock>>> halves = Chunking.halves(tile.left()).stream()
-                    .map(half -> tileOf(half, tile.right()))
+                    .map(half -> tileOf(half, whole.right()))
                     .toList();
-            if (ofLeft > 0.5 || halves.stream().anyMatch(half -> overload(half.right()) < MAX_KEPT_BY_HALF * ofRight)) {
+            if (ofLeft > 0.5 || halves.stream().anyMatch(half -> overload(nearest(half).right()) < MAX_KEPT_BY_HALF * ofRight)) {
                 halves.forEach(this::halve);
                 return;
             }
         }
-        tiles.add(tile);
+        tiles.add(whole);
         rowsAffordable -= BandTiler.rows(tile);
         // If no block is ever too early, finer ranges cannot shorten the right side.
-        boolean rangesHelp = knowsMatches || !counts.routes().isRangePartitioned(key.hash());
+        boolean rangesHelp = knowsMatches || !counts.routes().isRangePartitioned(key.hash()) || (triesNearest && counts.routes().round() == 1);
         tooCoarse |= ofLeft > BandTiler.TOLERATED_OVERLOAD
                 || (rangesHelp && (ofRight > BandTiler.TOLERATED_OVERLOAD || rowsAffordable < 0));
+    }
+
+    /**
+     * Returns the tile without the right blocks that lie beyond a margin of rows, counted from the left row that has the
+     * fewest candidates.
+     */
+    private Both<List<ShuffleBlock>> nearest(Both<List<ShuffleBlock>> tile) {
+        if (!triesNearest) {
+            return tile;
+        }
+        long start = tile.left().stream().mapToLong(this::farEnd).max().orElseThrow();
+        Iterator<ShuffleBlock> beyond = tile.right().stream()
+                .filter(block -> nearEnd(block) > start)
+                .sorted(Comparator.comparingLong(this::farEnd))
+                .iterator();
+        long margin = Math.max(1, limits.minTaskRows() / MARGINS_PER_SMALLEST_TASK);
+        while (beyond.hasNext()) {
+            ShuffleBlock last = beyond.next();
+            margin -= last.rows();
+            if (margin <= 0) {
+                return new Both<>(
+                        tile.left(),
+                        tile.right().stream()
+                                .filter(block -> nearEnd(block) <= farEnd(last))
+                                .toList());
+            }
+        }
+        return tile;
+    }
+
+    /** Null if no needed block is left out. */
+    private WorkUnit.Horizon horizon(List<ShuffleBlock> needed, List<ShuffleBlock> fetched) {
+        if (fetched.size() == needed.size()) {
+            return null;
+        }
+        long reach = fetched.stream().mapToLong(this::nearEnd).max().orElseThrow();
+        long nearest = needed.stream()
+                .mapToLong(this::nearEnd)
+                .filter(end -> end > reach)
+                .min()
+                .orElseThrow();
+        return new WorkUnit.Horizon(key.hash(), isBackward() ? ~nearest : nearest);
+    }
+
+    /** A block's two ends in the first bound. They are inverted in a backward join, so that they rise with the distance. */
+    private long nearEnd(ShuffleBlock block) {
+        return isBackward() ? ~block.bandStats().greatest()[0] : block.bandStats().least()[0];
+    }
+
+    private long farEnd(ShuffleBlock block) {
+        return isBackward() ? ~block.bandStats().least()[0] : block.bandStats().greatest()[0];
+    }
+
+    private boolean isBackward() {
+        return band.bounds().get(0).lesser() == RIGHT;
     }
 
     /** Returns the size of these blocks, as a multiple of a task's input. */
@@ -158,9 +244,8 @@ final class AsOfTiler {
     /** Returns these left blocks with the right ones that they need. */
     private Both<List<ShuffleBlock>> tileOf(List<ShuffleBlock> left, List<ShuffleBlock> right) {
         List<ShuffleBlock> needed = BandTiler.canMatch(band, RIGHT, new Both<>(left, right));
-        boolean backward = band.bounds().get(0).lesser() == RIGHT;
         nearestMatchOfAll(left, needed)
-                .ifPresent(match -> needed.removeIf(block -> backward
+                .ifPresent(match -> needed.removeIf(block -> isBackward()
                         ? block.bandStats().greatest()[0] < match
                         : block.bandStats().least()[0] > match));
         return new Both<>(left, needed);

@@ -80,7 +80,12 @@ final class BandTiler {
     }
 
     /** Estimates the pairs within the band, from the blocks' samples. */
-    static double pairs(JoinSpec spec, Both<List<ShuffleBlock>> blocks) {
+    private static double pairs(JoinSpec spec, Both<List<ShuffleBlock>> blocks) {
+        return pairs(spec, blocks, Double.POSITIVE_INFINITY);
+    }
+
+    /** @param mostCandidates for each left row */
+    static double pairs(JoinSpec spec, Both<List<ShuffleBlock>> blocks, double mostCandidates) {
         if (!spec.visitsPairs() || blocks.left().isEmpty() || blocks.right().isEmpty()) {
             return 0;
         }
@@ -88,7 +93,7 @@ final class BandTiler {
             return (double) ShuffleCounts.total(blocks.left()).rows();
         }
         Both<BandSample> samples = Both.of(side -> BandSample.of(spec.band(), side, blocks.on(side), ESTIMATE_SAMPLE));
-        return samples.left().pairs(samples.right());
+        return samples.left().pairs(samples.right(), mostCandidates);
     }
 
     /** Puts a key's blocks in the order of the band's first bound. */
@@ -104,11 +109,11 @@ final class BandTiler {
     }
 
     /** Returns the decision to range-partition a key in the next round, at boundaries from its blocks' samples. */
-    static Tiling repartition(JoinSpec spec, Both<List<ShuffleBlock>> blocks, TaskLimits limits) {
+    static Tiling.RepartitionByRange repartition(JoinSpec spec, Both<List<ShuffleBlock>> blocks, TaskLimits limits, double mostCandidates) {
         Both<BandSample> samples = Both.of(side -> BandSample.of(spec.band(), side, blocks.on(side), BOUNDARY_SAMPLE));
         int maxSubPartitions = spec.tuning().maxFanOut() * spec.tuning().maxFanOut();
         return new Tiling.RepartitionByRange(
-                BandSample.boundaries(spec, samples, limits, Both.of(side -> maxSubPartitions)));
+                BandSample.boundaries(spec, samples, limits, Both.of(side -> maxSubPartitions), mostCandidates));
     }
 
     Tiling tile(KeyCount key, Both<List<ShuffleBlock>> unsorted) {
@@ -119,7 +124,7 @@ final class BandTiler {
         prunedPairs = area(blocks).subtract(area(needed));
         halve(needed);
         if (needsRepartitioning()) {
-            return repartition(spec, blocks, limits);
+            return repartition(spec, blocks, limits, spec.mostCandidates());
         }
         KeyPath path = new Grid(1, 1).path(key);
         boolean whole = tiles.size() == 1 && prunedPairs.signum() == 0;

@@ -69,7 +69,8 @@ public record TileBudgets(JoinSpec spec, TaskLimits limits) {
                         tile.path(),
                         Both.of(side -> true),
                         new TileShare(index, count, !spec.band().asOf()),
-                        Volume.UNLIMITED))
+                        Volume.UNLIMITED,
+                        tile.horizon()))
                 .map(share -> Task.of(share, output.times(1.0 / count), List.of()))
                 .toList();
     }

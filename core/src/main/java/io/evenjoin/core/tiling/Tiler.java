@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -43,8 +44,10 @@ import java.util.stream.Stream;
  * {@link BroadcastPolicy} chooses between the last two. A key whose blocks are too large for its grid is repartitioned
  * in the next round. {@link BandTiler} takes the keys of a join with a band, and {@link AsOfTiler} those of an as-of
  * join.
+ *
+ * @param farKeys the hashes of the keys whose left rows have found no partner among the nearest right rows
  */
-public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, BroadcastPolicy broadcasts) {
+public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, BroadcastPolicy broadcasts, Set<Long> farKeys) {
     private static final int TOLERATED_OVERLOAD = 2;
 
     /** So many keys are laid out at once. Later ones then know whether a broadcast is still possible. */
@@ -93,7 +96,7 @@ public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, Br
                 .plus(ShuffleCounts.total(blocks.right()))
                 .volume());
         if (planner.spec().band().asOf()) {
-            return new Options(new AsOfTiler(planner.spec(), ofKey, counts, key).tile(blocks));
+            return new Options(new AsOfTiler(planner.spec(), ofKey, counts, key, farKeys.contains(key.hash())).tile(blocks));
         }
         if (planner.spec().band().exists()) {
             return new Options(new BandTiler(planner.spec(), ofKey, counts).tile(key, blocks));
@@ -127,8 +130,15 @@ public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, Br
     }
 
     /** Returns how many candidate pairs a key's tiles will examine. */
-    public static double pairs(JoinSpec spec, KeyCount key, Both<List<ShuffleBlock>> blocks) {
-        return spec.band().exists() ? BandTiler.pairs(spec, blocks) : spec.pairs(key.leftRows(), key.rightRows());
+    public static double pairs(JoinSpec spec, KeyCount key, Both<List<ShuffleBlock>> blocks, Set<Long> farKeys) {
+        return spec.band().exists()
+                ? BandTiler.pairs(spec, blocks, AsOfTiler.mostCandidates(spec, farKeys.contains(key.hash())))
+                : spec.pairs(key.leftRows(), key.rightRows());
+    }
+
+    /** Returns range boundaries for a key under a band. */
+    public static Both<long[]> ranges(JoinSpec spec, Both<List<ShuffleBlock>> blocks, TaskLimits limits) {
+        return BandTiler.repartition(spec, blocks, limits, spec.mostCandidates()).boundaries();
     }
 
     private Tiling tiling(KeyCount key, KeyPath path, Both<Chunking> chunks, Optional<Side> stays) {

@@ -186,6 +186,15 @@ class AsOfTest {
                 .isOne();
     }
 
+    /** Half of the right rows pass, so every left row finds its partner among the nearest blocks. */
+    @Test
+    void aGiantKeyTakesOneRoundUnderAFilterThatOftenPasses() {
+        List<KeySet> keys = List.of(COLD, KeySet.plain(1, 60_000, 60_000));
+        assertThat(run(new AdversarialJoin(8, 1, 1, JoinType.LEFT, BEFORE_AND_FILTER, false, true, keys))
+                        .rounds())
+                .isOne();
+    }
+
     @Test
     void hillClimbingFindsNoInputThatBreaksTheBound() {
         List<Double> worst = Seeds.check(24, this::climb).stream().sorted().toList();

@@ -57,6 +57,17 @@ class ConditionsTest {
         }
     }
 
+    /** With many places nearly every pair passes the first conditions, and hardly any the last. */
+    @ParameterizedTest
+    @EnumSource(names = {"INNER", "LEFT"})
+    void anAsOfJoinFindsPartnersBeyondTheNearestBlocks(JoinType type) {
+        Seeds.check(CASES, random -> {
+            Condition condition = pick(
+                    random, Condition.BEFORE_AND_ELSEWHERE, Condition.BEFORE_AND_NEAR, Condition.WINDOW_AND_NEAR);
+            return check(job(type, Condition.NONE, random).asOf(condition), random);
+        });
+    }
+
     private static Condition ranked(Random random) {
         return pick(random, Condition.RANKED_BEFORE, Condition.RANKED_WINDOW);
     }

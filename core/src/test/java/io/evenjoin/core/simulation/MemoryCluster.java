@@ -211,11 +211,11 @@ final class MemoryCluster implements Stages {
             }
             Both<SpillableBuffer> buffers = SpillableBuffer.receive(spec, fetch, read(fetch), resources);
             if (sources.get(mapper).reduces()) {
-                SemiJoinReduction kept = new SemiJoinReduction(spec, job.condition()::retain, buffers, resources);
+                SemiJoinReduction kept = new SemiJoinReduction(spec, job.condition()::retain, buffers, sources.get(mapper).horizon(), resources);
                 return Stream.of(Side.values())
                         .map(side -> new Mapper.Input(
                                 side,
-                                side.of(Collections.emptyIterator(), kept),
+                                kept.kept(side),
                                 (batch, row) -> "",
                                 kept.dropped(side)))
                         .toList();

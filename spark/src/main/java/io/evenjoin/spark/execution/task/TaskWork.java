@@ -104,10 +104,10 @@ public record TaskWork(
         Both<SpillableBuffer> buffers = SpillableBuffer.receive(spec, fetch, frames, resources);
         bucketCache.count(fetch, context);
         if (source.reduces()) {
-            SemiJoinReduction reduced = new SemiJoinReduction(spec, operands.filter(), buffers, resources);
+            SemiJoinReduction reduced = new SemiJoinReduction(spec, operands.filter(), buffers, source.horizon(), resources);
             return List.of(
-                    new Rows(Side.LEFT, Collections.emptyIterator(), reduced.dropped(Side.LEFT)),
-                    new Rows(Side.RIGHT, reduced, reduced.dropped(Side.RIGHT)));
+                    new Rows(Side.LEFT, reduced.kept(Side.LEFT), reduced.dropped(Side.LEFT)),
+                    new Rows(Side.RIGHT, reduced.kept(Side.RIGHT), reduced.dropped(Side.RIGHT)));
         }
         return List.of(
                 new Rows(Side.LEFT, buffers.left().batches()),
