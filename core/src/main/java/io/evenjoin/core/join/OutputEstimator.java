@@ -33,6 +33,7 @@ final class OutputEstimator {
     private final KeyGroups groups;
     private final BandWindows windows;
     private final NearestPartners nearest;
+    private final Alternatives alternatives;
     private final Side outerSide;
     private final double maxPairBytes;
     private final SplittableRandom random;
@@ -50,6 +51,17 @@ final class OutputEstimator {
             KeyGroups groups,
             BandWindows windows,
             NearestPartners nearest) {
+        this(spec, filter, batches, groups, windows, nearest, (double) (batches.left().maxRowBytes() + batches.right().maxRowBytes()));
+    }
+
+    private OutputEstimator(
+            JoinSpec spec,
+            PairFilter filter,
+            Both<Batch> batches,
+            KeyGroups groups,
+            BandWindows windows,
+            NearestPartners nearest,
+            double maxPairBytes) {
         this.spec = spec;
         this.filter = filter;
         this.batches = batches;
@@ -57,7 +69,8 @@ final class OutputEstimator {
         this.windows = windows;
         this.nearest = nearest;
         outerSide = BandWindows.outerSide(spec);
-        maxPairBytes = (double) (batches.left().maxRowBytes() + batches.right().maxRowBytes());
+        this.maxPairBytes = maxPairBytes;
+        alternatives = new Alternatives(spec, filter, batches, groups, windows);
         random = new SplittableRandom(spec.hash().seed());
     }
 
@@ -94,13 +107,24 @@ final class OutputEstimator {
         }
         if (spec.conditional()) {
             double pairs = Math.min(resolution.rows(), resolution.bytes() / maxPairBytes);
-            return bySample(group, (long) Math.max(1, pairs / HITS));
+            long gap = (long) Math.max(1, pairs / HITS);
+            return alternatives.payFor(group, gap) ? ofPasses(group, resolution) : bySample(group, gap);
         }
         Both<Tile.Chunk> chunks =
                 Both.of(side -> Tile.Chunk.of(batches.on(side), groups.members().on(side), group));
         Tile tile = new Tile(chunks.left(), chunks.right());
         OutputBatch product = spec.packs(tile.left().rows(), tile.right().rows()) ? new PackedTile(tile) : tile;
         return new Volume((double) product.rows(), product.bytes());
+    }
+
+    private Volume ofPasses(int group, Volume resolution) {
+        Volume output = Volume.NONE;
+        for (Alternatives.Pass pass : alternatives.passes(group)) {
+            output = output.plus(
+                    new OutputEstimator(pass.spec(), pass.filter(), batches, pass.groups(), pass.windows(), null, maxPairBytes)
+                            .ofAll(resolution));
+        }
+        return output;
     }
 
     /**

@@ -22,6 +22,7 @@ import java.util.Arrays;
  *   a band                           RowPairs: each outer row in turn beside its window of them (BandWindows)
  *   wide windows under an aggregate  Tiles that cover them (WindowTiles)
  *   a condition that many pairs pass Tiles where all of them do, and RowPairs for the rest (PassingPairs)
+ *   an OR, or a box                  all of this again, for each of its windows (Alternatives)
  * </pre>
  */
 final class PairEnumerator implements OutputBatches {
@@ -44,6 +45,7 @@ final class PairEnumerator implements OutputBatches {
     private final TaskResources resources;
     private final BandWindows windows;
     private final PassingPairs passing;
+    private final Alternatives alternatives;
     private final Side outerSide;
     private final Members outer;
     private final Members inner;
@@ -83,6 +85,7 @@ final class PairEnumerator implements OutputBatches {
         this.resources = resources;
         this.windows = windows;
         passing = new PassingPairs(spec, filter, sides, windows, accounting, resources);
+        alternatives = new Alternatives(spec, filter, sides.map(LoadedSlice::batch), groups, windows);
         outerSide = BandWindows.outerSide(spec);
         outer = groups.members().on(outerSide);
         inner = groups.members().on(outerSide.other());
@@ -311,7 +314,27 @@ final class PairEnumerator implements OutputBatches {
             isTiled = true;
             return new WindowTiles(sides, outerSide, groups, group, windows);
         }
-        return passing.pays(groups, group) ? passing.of(groups, group) : null;
+        if (passing.pays(groups, group)) {
+            return passing.of(groups, group);
+        }
+        return alternatives.payFor(group, /* gap= */ 1) ? passes() : null;
+    }
+
+    /** Each pass accounts for its own candidates. Here, all pairs that none has emitted count as rejected. */
+    private OutputBatches passes() {
+        accounting.rejected(groups.pairs(group));
+        OutputBatches all = OutputBatches.ofEach(alternatives.passes(group), pass -> {
+            PairAccounting own = new PairAccounting(spec, pass.groups().pairs());
+            return pass.groups().pairs() == 0
+                    ? OutputBatches.NONE
+                    : own.checking(new PairEnumerator(
+                            pass.spec(), pass.filter(), sides, pass.groups(), pass.windows(), own, resources));
+        });
+        return () -> {
+            OutputBatch output = all.next();
+            accounting.rejected(output == null ? 0 : -output.rows());
+            return output;
+        };
     }
 
     private boolean hasWideWindows() {

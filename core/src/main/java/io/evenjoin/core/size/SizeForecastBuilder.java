@@ -62,7 +62,7 @@ final class SizeForecastBuilder {
         BigInteger leastRows = forecast.leastRows().max(whole(leastPairs));
         return new SizeForecast(
                 forecast,
-                spec.filtered() && !spec.band().exists(),
+                spec.filtered() && !spec.band().narrows(),
                 leastRows,
                 spec.conditional() ? whole(likely.rows()).max(leastRows) : forecast.estimatedRows(),
                 Double.isInfinite(leastRate) ? 0 : CERTAIN_PART * leastRate * productPairs,

@@ -21,8 +21,11 @@ import java.util.List;
  * @param asOf whether a left row pairs only with its nearest partner: of all that pass the condition, the one whose
  *     value in the first bound is closest to its own
  * @param ties which of several equally near partners that is
+ * @param alternatives none, or further windows of one or two bounds, within at least one of which every pair lies that
+ *     passes the filter: the branches of an {@code OR}, or the other edge of a box. Only the kernel uses them. Their
+ *     columns may be null, which puts a row in no pair of that window.
  */
-public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, Rejects rejects) implements Serializable {
+public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, Rejects rejects, List<List<Bound>> alternatives) implements Serializable {
     public static final Band NONE = new Band(List.of());
 
     /** Which pairs within the band the join's filter can reject. */
@@ -44,14 +47,18 @@ public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, Rejects reje
         }
     }
 
+    public Band(List<Bound> bounds, boolean asOf, TieOrder ties, Rejects rejects) {
+        this(bounds, asOf, ties, rejects, List.of());
+    }
+
     /** A band in which a row pairs with all its partners. */
     public Band(List<Bound> bounds) {
         this(bounds, false, new TieOrder(List.of()), Rejects.ANY);
     }
 
     /**
-     * One inequality: the lesser side's column is at most the other's, or below it if strict. Both are longs that are
-     * never null.
+     * One inequality: the lesser side's column is at most the other's, or below it if strict. Both are longs. In the band
+     * itself they are never null.
      */
     public record Bound(Side lesser, Both<Integer> columns, boolean strict) implements Serializable {
         public long[] values(Side side, Batch batch) {
@@ -71,6 +78,11 @@ public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, Rejects reje
 
     public static boolean isShared(long rank) {
         return (rank & 1) != 0;
+    }
+
+    /** Whether anything keeps the kernel from testing every pair of a key. */
+    public boolean narrows() {
+        return exists() || !alternatives.isEmpty();
     }
 
     public boolean exists() {

@@ -71,6 +71,10 @@ public record JoinSpec(
         return new JoinSpec(type, columnTypes, keys, band, filtered, other, packing, hash, dictionaries, narrowerJoins);
     }
 
+    public JoinSpec with(Band other) {
+        return new JoinSpec(type, columnTypes, keys, other, filtered, tuning, packing, hash, dictionaries, narrowerJoins);
+    }
+
     public JoinSpec withNarrowerJoins(int count) {
         return new JoinSpec(type, columnTypes, keys, band, filtered, tuning, packing, hash, dictionaries, count);
     }

@@ -43,7 +43,12 @@ enum Condition {
     RANKED_WINDOW,
     /** All pairs pass but those of one place. */
     ELSEWHERE,
-    BEFORE_AND_ELSEWHERE;
+    BEFORE_AND_ELSEWHERE,
+    /** A window of time as the band, and equal places as its one alternative. */
+    BOX,
+    /** Three alternatives without a band. The last is on the key, which may be null, and a filter narrows it. */
+    PLACE_OR_WINDOW,
+    BEFORE_AND_PLACE_OR_WINDOW;
 
     /** Those with a band that as-of joins draw. */
     static Condition[] banded() {
@@ -72,6 +77,12 @@ enum Condition {
             case WINDOW_AND_NEAR -> LEFT_IN_WINDOW.holds(left, right) && NEAR.holds(left, right);
             case WINDOW_UNLESS_ENDLESS ->
                 LEFT_IN_WINDOW.holds(left, right) && neitherIsEndless(left.time(), right.end());
+            case BOX -> LEFT_IN_WINDOW.holds(left, right) && left.place() == right.place();
+            case PLACE_OR_WINDOW ->
+                left.place() == right.place()
+                        || (OVERLAP.holds(left, right) && (left.id() + right.id()) % 8 == 0)
+                        || (left.key() != null && FILTER.holds(left, right));
+            case BEFORE_AND_PLACE_OR_WINDOW -> BEFORE.holds(left, right) && PLACE_OR_WINDOW.holds(left, right);
             case ELSEWHERE -> left.place() != right.place();
             case BEFORE_AND_ELSEWHERE -> BEFORE.holds(left, right) && ELSEWHERE.holds(left, right);
             case RANKED_BEFORE -> isAtMost(left.time(), left.place(), right.time(), right.place());
@@ -101,14 +112,25 @@ enum Condition {
 
     Band band() {
         Band.Rejects rejects = this == WINDOW_UNLESS_ENDLESS ? Band.Rejects.TIES_AND_ENDLESS : Band.Rejects.ANY;
-        return new Band(bounds(), false, Band.NONE.ties(), isRanked() ? Band.Rejects.TIES : rejects);
+        return new Band(bounds(), false, Band.NONE.ties(), isRanked() ? Band.Rejects.TIES : rejects, alternatives());
+    }
+
+    private List<List<Band.Bound>> alternatives() {
+        List<Band.Bound> samePlace =
+                List.of(bound(LEFT, Row.PLACE, Row.PLACE, false), bound(RIGHT, Row.PLACE, Row.PLACE, false));
+        return switch (this) {
+            case BOX -> List.of(samePlace);
+            case PLACE_OR_WINDOW, BEFORE_AND_PLACE_OR_WINDOW ->
+                List.of(samePlace, OVERLAP.bounds(), List.of(bound(LEFT, 0, 0, false)));
+            default -> List.of();
+        };
     }
 
     private List<Band.Bound> bounds() {
         return switch (this) {
-            case NONE, FILTER, FILTER_THAT_NONE_PASS, NEAR, ELSEWHERE -> List.of();
-            case BEFORE, BEFORE_AND_FILTER, BEFORE_AND_NEAR, BEFORE_AND_ELSEWHERE -> List.of(bound(LEFT, TIME, TIME, true));
-            case LEFT_IN_WINDOW, WINDOW_AND_FILTER, WINDOW_AND_NEAR, WINDOW_UNLESS_ENDLESS, RANKED_WINDOW ->
+            case NONE, FILTER, FILTER_THAT_NONE_PASS, NEAR, ELSEWHERE, PLACE_OR_WINDOW -> List.of();
+            case BEFORE, BEFORE_AND_FILTER, BEFORE_AND_NEAR, BEFORE_AND_ELSEWHERE, BEFORE_AND_PLACE_OR_WINDOW -> List.of(bound(LEFT, TIME, TIME, true));
+            case LEFT_IN_WINDOW, WINDOW_AND_FILTER, WINDOW_AND_NEAR, WINDOW_UNLESS_ENDLESS, RANKED_WINDOW, BOX ->
                 List.of(bound(RIGHT, TIME, TIME, false), bound(LEFT, TIME, END, false));
             case RANKED_BEFORE -> List.of(bound(LEFT, TIME, TIME, false));
             case RIGHT_IN_WINDOW -> List.of(bound(RIGHT, END, TIME, true), bound(LEFT, TIME, TIME, true));
@@ -147,7 +169,7 @@ enum Condition {
 
     private static Row rowAt(Batch batch, int row) {
         return new Row(
-                0L,
+                batch.column(0).isNull(row) ? null : 0L,
                 0,
                 (int) Row.valueAt(batch, Row.ID, row),
                 Row.valueAt(batch, TIME, row),

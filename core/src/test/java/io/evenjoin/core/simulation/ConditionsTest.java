@@ -68,6 +68,16 @@ class ConditionsTest {
         });
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void thePassesOfAlternativesGiveEachPairOnce(JoinType type) {
+        Seeds.check(CASES, random -> {
+            Condition condition =
+                    pick(random, Condition.BOX, Condition.PLACE_OR_WINDOW, Condition.BEFORE_AND_PLACE_OR_WINDOW);
+            return check(job(type, condition, random), random);
+        });
+    }
+
     private static Condition ranked(Random random) {
         return pick(random, Condition.RANKED_BEFORE, Condition.RANKED_WINDOW);
     }

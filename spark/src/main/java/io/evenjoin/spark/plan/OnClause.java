@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BinaryComparison;
@@ -87,10 +88,10 @@ public final class OnClause {
         return !bands().candidates().get(0).isEmpty();
     }
 
-    /** Whether it has a two-sided predicate but no band, so that each pair of a key must be tested. */
+    /** Whether it has a two-sided predicate but no band and no other windows, so that each pair of a key must be tested. */
     boolean testsEveryPair() {
         BandFinder bands = bands();
-        return bands.candidates().get(0).isEmpty() && !bands.residual(List.of()).isEmpty();
+        return bands.candidates().get(0).isEmpty() && !bands.residual(List.of()).isEmpty() && bands.alternatives(List.of()).isEmpty();
     }
 
     /**
@@ -142,16 +143,32 @@ public final class OnClause {
         Both<SideLayout> ofBand = layouts(band, errors);
         Optional<Expression> exact = asOf.filter(any -> band.get(0).mayTie())
                 .map(marker -> withoutErrors(marker.rightValue(band.get(0)), Side.RIGHT, errors));
-        Both<SideLayout> layouts =
-                new Both<>(ofBand.left(), exact.map(ofBand.right()::with).orElse(ofBand.right()));
+        List<List<Inequality>> alternatives = bands().alternatives(band);
+        Both<SideLayout> layouts = Both.of(side -> ofBand.on(side)
+                .with(Stream.concat(
+                                exact.filter(any -> side == Side.RIGHT).stream(),
+                                alternatives.stream()
+                                        .flatMap(List::stream)
+                                        .map(bound -> bound.values().on(side)))
+                        .toList()));
+        List<List<Band.Bound>> windows = alternatives.stream()
+                .map(window -> window.stream().map(bound -> find(bound, layouts)).toList())
+                .toList();
         TieOrder ties = asOf.map(marker -> marker.tieOrder(layouts.right(), band.get(0), exact))
                 .orElse(Band.NONE.ties());
         return new Operands(
                 type,
                 layouts,
-                new Band(bounds(band, layouts), isAsOf(), ties, bands().rejects(band)),
+                new Band(bounds(band, layouts), isAsOf(), ties, bands().rejects(band), windows),
                 bands().residual(band),
                 errors.left());
+    }
+
+    private static Band.Bound find(Inequality bound, Both<SideLayout> layouts) {
+        return new Band.Bound(
+                bound.lesser(),
+                Both.of(side -> SideLayout.indexOf(bound.values().on(side), layouts.on(side).columns())),
+                bound.strict());
     }
 
     public BandFinder bands() {

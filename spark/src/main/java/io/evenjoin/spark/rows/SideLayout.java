@@ -58,10 +58,10 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
         return indexOf(value, columns);
     }
 
-    /** The same layout with one more column, unless it has that. */
-    public SideLayout with(Expression value) {
+    /** The same layout with these columns too, unless it has them. */
+    public SideLayout with(List<Expression> values) {
         List<Expression> columns = columns();
-        columnFor(value, columns);
+        values.forEach(value -> columnFor(value, columns));
         return new SideLayout(scanned, List.copyOf(columns.subList(scanned.size(), columns.size())), key, namedParts);
     }
 

@@ -39,6 +39,20 @@ final class BandFinder(conjuncts: java.util.List[Expression], asOf: java.util.Op
   def residual(band: java.util.List[Inequality]): java.util.List[Expression] = new java.util.ArrayList(
     implied.collect { case (conjunct, found) if !found.areEquivalent || !found.bounds.forall(band.contains) => conjunct }.asJava)
 
+  /**
+   * The windows that narrow a band's pairs further: those of an `OR`'s branches, or else a second window. A band that is
+   * the hull of one window and some tests of one side needs none.
+   */
+  def alternatives(band: java.util.List[Inequality]): java.util.List[java.util.List[Inequality]] = {
+    def ofBranches = implied.filterNot { case (conjunct, found) =>
+      Expressions.callsUdf(conjunct) ||
+      (found.bounds.nonEmpty && found.bounds.forall(band.contains) && Branches.in(conjunct).count(sides.of(_).isEmpty) == 1)
+    }.map { case (conjunct, _) => Branches.windows(conjunct, sides) }
+    def ofBox = candidates.asScala.toList.map(_.asScala.toList).filter(other => other.size == 2 && !other.exists(band.contains)).map(Seq(_))
+    val windows = if (asOf.isPresent) Nil else (ofBranches ++ ofBox).find(_.nonEmpty).getOrElse(Nil)
+    windows.map(Branches.withoutErrors(_).asJava).asJava
+  }
+
   /** Which pairs within a band the residual can reject. */
   def rejects(band: java.util.List[Inequality]): Rejects = {
     val open = implied.map(_._2).filterNot { found =>

@@ -18,7 +18,7 @@ import org.apache.spark.sql.types.{DayTimeIntervalType, DecimalType, IntegerType
  *   conjunct                                  bounds
  *   l.ts - r.ts <= INTERVAL 2 SECONDS         l.ts <= r.ts + 2,000,000                    equivalent
  *   abs(l.n - r.n) < 5                        r.n - 4 <= l.n,  l.n <= r.n + 4             a huge n gets an endless window
- *   l.a <= r.a OR l.b <= r.b                  least(l.a, l.b) <= greatest(r.a, r.b)
+ *   l.a = r.a OR l.a = r.b                    least(r.a, r.b) <= l.a,  l.a <= greatest(r.a, r.b)
  *   l.a <= r.a OR r.a IS NULL                 l.a <= r.a, or the greatest long if that is null
  * }}}
  */
@@ -37,7 +37,7 @@ private object ImpliedBounds extends PredicateHelper {
 
   def of(conjunct: Expression, sides: Sides): ImpliedBounds = conjunct match {
     case EqualTo(a, b) => ofAll(Seq(LessThanOrEqual(a, b), GreaterThanOrEqual(a, b)), sides)
-    case either: Or => ImpliedBounds(ofAny(splitDisjunctivePredicates(either), sides), Implied)
+    case _ if Branches.in(conjunct).size > 1 => ImpliedBounds(ofAny(Branches.in(conjunct), sides), Implied)
     case _ =>
       Inequality.of(conjunct, sides).map(bound => ImpliedBounds(Seq(bound), if (bound.mayTie) EquivalentUnlessTied else Equivalent))
         .orElse(PassingRange.of(conjunct).flatMap(ofRange(_, sides)))
@@ -121,8 +121,8 @@ private object ImpliedBounds extends PredicateHelper {
   }
 
   /**
-   * The narrowest window around those of all the disjuncts. A single bound is kept only if all of them read the same
-   * columns; otherwise it would rule out few pairs.
+   * The narrowest window around those of all the disjuncts. It is kept only if all of them read the same
+   * columns of one side, or for a single bound, of both. Otherwise it would rule out few pairs.
    */
   private def ofAny(disjuncts: Seq[Expression], sides: Sides): Seq[Inequality] = {
     val parts = disjuncts.map(splitConjunctivePredicates)
@@ -138,8 +138,8 @@ private object ImpliedBounds extends PredicateHelper {
         Inequality.between(lesser, least, greatest, strict = false, bounds.flatten.head.compared)
       }
     }
-    def columnsRead = bounds.flatten.map(_.values.map[Set[Long]](_.references.map(_.exprId.id).toSet))
-    if (hull.size > 1 || columnsRead.distinct.size == 1) hull else Nil
+    def readSame(side: Side) = bounds.filter(_.nonEmpty).map(_.flatMap(_.values.on(side).references.map(_.exprId)).toSet).distinct.size == 1
+    if (Side.values.count(readSame) + hull.size > 2) hull else Nil
   }
 
   /**

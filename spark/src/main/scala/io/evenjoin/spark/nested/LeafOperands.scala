@@ -29,19 +29,19 @@ private[spark] object LeafOperands {
         list(parts.map(part => Boolean.box(part.nullsEqual))),
         layout.namedParts,
         list(seq(layout.key.required).map(value(side, _))))
-      seq(layout.computed).map(leaves.readingLeaves).foldLeft(ofKey)(_ `with` _)
+      ofKey.`with`(list(seq(layout.computed).map(leaves.readingLeaves)))
     }
     val band = moved(operands.band, (side, column) => SideLayout.indexOf(value(side, column), layouts.on(side).columns))
     new Operands(operands.`type`, layouts, band, list(seq(operands.residual).map(leaves.readingLeaves)), operands.pairErrors)
   }
 
   private def moved(band: Band, place: (Side, Int) => Int): Band = {
-    val bounds = seq(band.bounds).map { bound =>
+    def bounds(window: java.util.List[Band.Bound]) = list(seq(window).map { bound =>
       new Band.Bound(bound.lesser, Both.of[Integer](side => place(side, bound.columns.on(side))), bound.strict)
-    }
+    })
     val ties = seq(band.ties.parts).map { part =>
       new TieOrder.Part(place(Side.RIGHT, part.column), part.values, part.descending, part.nullsFirst)
     }
-    new Band(list(bounds), band.asOf, new TieOrder(list(ties)), band.rejects)
+    new Band(bounds(band.bounds), band.asOf, new TieOrder(list(ties)), band.rejects, list(seq(band.alternatives).map(bounds)))
   }
 }

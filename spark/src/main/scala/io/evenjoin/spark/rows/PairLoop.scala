@@ -75,7 +75,7 @@ object PairLoop {
   private type Sides = Both[java.util.List[Attribute]]
 
   /**
-   * A loop for expressions that give numbers other than decimals. They may read any number or time, and compare or rank
+   * A loop for expressions that give numbers other than decimals. They may read any number or time, and compare, hash or rank
    * text and binary columns.
    */
   def of(expressions: java.util.List[Expression], sides: Sides): java.util.Optional[PairLoop] = {
@@ -112,7 +112,8 @@ object PairLoop {
     def isCheap(parent: Expression, column: Attribute) = ValueEncoding.of(column.dataType) match {
       case ValueEncoding.OPAQUE => false
       case ValueEncoding.STRING | ValueEncoding.BINARY =>
-        parent.isInstanceOf[BinaryComparison] || (parent.isInstanceOf[Cast] && parent.dataType == BinaryType)
+        parent.isInstanceOf[BinaryComparison] || parent.isInstanceOf[IsNull] || parent.isInstanceOf[XxHash64] ||
+        (parent.isInstanceOf[Cast] && parent.dataType == BinaryType)
       case _ => true
     }
     !expression.exists(parent => parent.children.exists {

@@ -53,6 +53,18 @@ class BandFuzzTest {
                 Event.COMMITTED);
     }
 
+    @Test
+    void branchesAndBoxesAgreeWithStockSpark() {
+        check(BandFuzzTest::events, dice -> query(dice, new RandomWindow(dice).branches()), Event.HOT_KEY);
+    }
+
+    private static String query(Dice dice, String condition) {
+        String on = " JOIN t1 r ON l.k = r.k AND " + condition;
+        return dice.oneIn(4)
+                ? "SELECT l.id FROM t0 l " + dice.pick("SEMI", "ANTI") + on
+                : "SELECT l.id AS a, r.id AS b FROM t0 l " + dice.pick("", "LEFT", "RIGHT", "FULL") + on;
+    }
+
     private static String events(Dice dice, boolean hostile) {
         return new RandomWindow(dice).table(hostile);
     }

@@ -53,6 +53,25 @@ final class RandomWindow {
         };
     }
 
+    /** An OR of equalities, windows and tests of one side, or a box, with or without a band around it. */
+    String branches() {
+        String either = "(%s OR %s%s)".formatted(branch(), branch(), dice.pick("", " OR " + branch()));
+        String box = sided("@.t BETWEEN #.t - 9 AND #.t + 9 AND @.g BETWEEN #.g AND #.life");
+        return dice.pick(either, either, either + " AND " + plain(), box, box + " AND " + window());
+    }
+
+    private String branch() {
+        String equality = sided(dice.pick(
+                "@.s = #.s AND @.t = #.t",
+                "@.s <=> #.s AND @.g = #.life",
+                "@.d = #.d",
+                "@.f = #.f AND @.w = #.w",
+                "@.ts = #.ts",
+                "@.t + 1 = #.n",
+                "@.id IN (#.twin, #.life)"));
+        return dice.pick(equality, equality, equality + " AND " + oneSided(), window(), oneSided() + " AND " + oneSided());
+    }
+
     String window() {
         String[] parts = dice.pick(
                         "@.t - #.t|%d",
