@@ -148,6 +148,5 @@ The same command on another machine of 32 cores, seed 569114, three runs each, e
 
 ## What is left
 
-- Under a further test of both sides, each left chunk still meets all the earlier right rows. That is even, but for a key that is giant on both sides the rows fetched grow with the square of its size.
-  Trying the near blocks first, and deferring only the left rows that find no partner there, would make the usual case linear.
+- Under a further test of both sides, each left chunk met all the earlier right rows. [The nearest blocks now go first](conditions-on-hot-keys.md#the-nearest-blocks-first).
 - The nearest row in either direction is not built.

@@ -87,4 +87,4 @@ share is now used as it is. That has not been timed at scale 5.
 
 ## What is left
 
-An `OR` gets the one window around all of its own. Two narrow windows a week apart test the week between them. Several windows for each row would need a change to the kernel and to the tiles.
+An `OR` gets the one window around all of its own. Two narrow windows a week apart test the week between them. Several windows for each row would need a change to the kernel and to the tiles. [The kernel has it now](conditions-on-hot-keys.md#boxes-and-branches).

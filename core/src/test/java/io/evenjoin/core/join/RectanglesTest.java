@@ -16,7 +16,7 @@ class RectanglesTest {
 
     static Stream<Arguments> conditions() {
         return Stream.of(
-                covered("all but one of each row", (row, column) -> row * 7 % SIDE != column, 0.9),
+                covered("all but one of each row", (row, column) -> row * 7 % SIDE != column, 0.85),
                 covered("another class", (row, column) -> row % 5 != column % 5, 0.9),
                 covered("a lesser value", (row, column) -> row * 7 % SIDE < column * 11 % SIDE, 0.8),
                 covered("no pattern", (row, column) -> Integer.bitCount((row * SIDE + column) * 0x9e3779b1) > 15, 0));

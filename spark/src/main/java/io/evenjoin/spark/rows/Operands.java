@@ -44,6 +44,11 @@ public record Operands(
                 hash);
     }
 
+    /** Whether there is a condition, and no window keeps it from being tested on every pair of a key. */
+    public boolean testsEveryPair() {
+        return !residual.isEmpty() && !band.narrows();
+    }
+
     /** The columns of a side's batches that decide which rows are partners. */
     public List<Integer> testedColumns(Side side) {
         SideLayout layout = layouts.on(side);
