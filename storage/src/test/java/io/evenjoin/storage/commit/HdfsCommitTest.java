@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
@@ -68,9 +69,10 @@ class HdfsCommitTest extends CommitContract {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {7, 8})
-    void aRandomProgramTakesEffectOnceWhereverItIsKilled(long seed) throws IOException {
-        RandomRuns.check(seed, 12, this::newFixture);
+    @CsvSource({"APPEND, ANOTHER_LOAD", "DYNAMIC, MORE_KILLS", "WHOLE, IT_WAKES"})
+    void aWriteUnderARunIdTakesEffectOnceWhereverItIsKilled(KilledRuns.Kind kind, KilledRuns.Meanwhile meanwhile)
+            throws IOException {
+        KilledRuns.check(kind, true, meanwhile, 5, this::newFixture);
     }
 
     @Test
