@@ -31,8 +31,6 @@ final class Alternatives {
     /** With fewer candidates for each row, testing them is quicker than sorting the rows again. */
     private static final int MIN_CANDIDATES_PER_ROW = 16;
 
-    private static final int STRIPS_PER_WINDOW = 2;
-
     private final JoinSpec spec;
     private final PairFilter filter;
     private final Both<Batch> batches;
@@ -61,7 +59,7 @@ final class Alternatives {
         long rows = (long) groups.members().left().rows(group)
                 + groups.members().right().rows(group);
         long least = Math.min(MIN_CANDIDATES_PER_ROW, spec.tuning().minTilePairs()) * rows;
-        return groups.pairs(group) / gap > least && (windows == null || windows.pairs(group) / gap > least);
+        return groups.pairs(group) / gap > least && (windows == null || windows.roughPairs(group) / gap > least);
     }
 
     /** Returns the passes of a key. Each is prepared when it is asked for. */
@@ -138,20 +136,25 @@ final class Alternatives {
                 Arrays.copyOfRange(all.positions(), all.starts()[group], all.starts()[group + 1]));
     }
 
-    /** An outer row is in about three strips on average, since those are half as long as the mean window. */
+    /** An outer row is in two strips on average, since those are as long as the mean window. */
     private Both<Members> strips(int group) {
         int[] outer = whole(outerSide, group).positions();
-        int length = (int) (windows.pairs(group) / outer.length / STRIPS_PER_WINDOW + 1);
+        windows.enter(group);
         int[] inner = whole(outerSide.other(), group).positions();
-        int count = (inner.length - 1) / length + 1;
         int[] first = new int[outer.length];
         int[] end = new int[outer.length];
+        long pairs = 0;
+        for (int i = 0; i < outer.length; i++) {
+            first[i] = windows.from(outer[i]);
+            end[i] = windows.to(outer[i]);
+            pairs += Math.max(0, end[i] - first[i]);
+        }
+        int length = (int) (pairs / outer.length + 1);
+        int count = (inner.length - 1) / length + 1;
         int[] starts = new int[count + 1];
         for (int i = 0; i < outer.length; i++) {
-            int from = windows.from(outer[i]);
-            int to = windows.to(outer[i]);
-            first[i] = from / length;
-            end[i] = from < to ? (to - 1) / length + 1 : 0;
+            end[i] = first[i] < end[i] ? (end[i] - 1) / length + 1 : 0;
+            first[i] /= length;
             for (int strip = first[i]; strip < end[i]; strip++) {
                 starts[strip + 1]++;
             }

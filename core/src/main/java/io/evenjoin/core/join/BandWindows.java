@@ -25,6 +25,8 @@ final class BandWindows {
     /** For fewer rows than these on either side, trying every pair is quicker than sorting. */
     private static final int MIN_SORTED_ROWS = 8;
 
+    private static final int SAMPLED_WINDOWS = 256;
+
     private final Band.Bound first;
     private final Band.Bound second;
     private final Side outer;
@@ -190,10 +192,20 @@ final class BandWindows {
 
     /** Returns the total size of a group's windows. */
     long pairs(int of) {
+        return pairs(of, 1);
+    }
+
+    /** Estimates that from some of its rows. */
+    long roughPairs(int of) {
+        int stride = groups.members().on(outer).rows(of) / SAMPLED_WINDOWS + 1;
+        return stride * pairs(of, stride);
+    }
+
+    private long pairs(int of, int stride) {
         enter(of);
         KeyGroups.Members members = groups.members().on(outer);
         long pairs = 0;
-        for (int i = members.starts()[of]; i < members.starts()[of + 1]; i++) {
+        for (int i = members.starts()[of]; i < members.starts()[of + 1]; i += stride) {
             pairs += Math.max(0, to(members.positions()[i]) - from(members.positions()[i]));
         }
         return pairs;

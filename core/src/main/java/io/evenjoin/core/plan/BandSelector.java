@@ -24,9 +24,7 @@ public final class BandSelector {
      * @param profile has the values of all the bounds, in their order
      */
     public static int narrowest(JoinSpec spec, Profile profile, List<Band.Bound> bounds, List<List<Integer>> bands) {
-        List<Double> pairs = bands.stream()
-                .map(band -> pairs(spec.allPairs(band.stream().map(bounds::get).toList()), profile, band))
-                .toList();
+        List<Double> pairs = bands.stream().map(band -> pairs(spec, profile, bounds, band)).toList();
         int best = IntStream.range(0, bands.size())
                 .boxed()
                 .min(Comparator.comparing(pairs::get))
@@ -34,7 +32,17 @@ public final class BandSelector {
         return pairs.get(best) < MAX_PART * pairs.get(0) ? best : 0;
     }
 
-    private static double pairs(JoinSpec spec, Profile profile, List<Integer> band) {
+    /** Estimates which part of the frequent keys' pairs lies within any of these windows. */
+    public static double keptShare(JoinSpec spec, Profile profile, List<Band.Bound> bounds, List<List<Integer>> windows) {
+        double all = profile.keys().stream()
+                .mapToDouble(key -> (double) key.leftRows() * (double) key.rightRows())
+                .sum();
+        double kept = windows.stream().mapToDouble(window -> pairs(spec, profile, bounds, window)).sum();
+        return kept < all && !windows.isEmpty() ? kept / all : 1;
+    }
+
+    private static double pairs(JoinSpec join, Profile profile, List<Band.Bound> bounds, List<Integer> band) {
+        JoinSpec spec = join.allPairs(band.stream().map(bounds::get).toList());
         Both<BandRows> rows = profile.band()
                 .map(all -> all.size() == 0
                         ? all

@@ -58,9 +58,10 @@ public record ResultLimit(long maxRows, long maxBytes) {
      * Whether a forecast might show that for a join with a condition, once its rows are routed. By then a narrow band
      * is known to have few pairs.
      *
-     * @param pairs the candidate pairs of the hot keys' tiles
+     * @param candidates the candidate pairs of the hot keys' tiles
      */
-    public boolean isThreatenedBy(Planner planner, double pairs) {
+    public boolean isThreatenedBy(Planner planner, double candidates) {
+        double pairs = candidates * planner.spec().band().keptShare();
         // Only the rows of one side are repeated. They compress to under half, and the lower bound is half of that.
         double bytes =
                 pairs * Math.max(planner.rowBytes().left(), planner.rowBytes().right()) / 4;

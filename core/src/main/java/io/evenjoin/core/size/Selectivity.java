@@ -8,6 +8,7 @@ import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.RowPairs;
+import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -92,7 +93,8 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
                 return filter.retain(candidates);
             };
             OutputBatches outputs = BatchJoin.listed(
-                    spec.allPairs(spec.band().bounds()),
+                    spec.allPairs(spec.band().bounds())
+.with(new Band(spec.band().bounds()).withAlternatives(spec.band().alternatives(), 1)),
                     counting,
                     sample.map(RowSample::batch));
             for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {

@@ -24,8 +24,9 @@ import java.util.List;
  * @param alternatives none, or further windows of one or two bounds, within at least one of which every pair lies that
  *     passes the filter: the branches of an {@code OR}, or the other edge of a box. Only the kernel uses them. Their
  *     columns may be null, which puts a row in no pair of that window.
+ * @param keptShare about which part of the pairs lies within an alternative, or 1 if that is not known
  */
-public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, Rejects rejects, List<List<Bound>> alternatives) implements Serializable {
+public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, Rejects rejects, List<List<Bound>> alternatives, double keptShare) implements Serializable {
     public static final Band NONE = new Band(List.of());
 
     /** Which pairs within the band the join's filter can reject. */
@@ -48,7 +49,7 @@ public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, Rejects reje
     }
 
     public Band(List<Bound> bounds, boolean asOf, TieOrder ties, Rejects rejects) {
-        this(bounds, asOf, ties, rejects, List.of());
+        this(bounds, asOf, ties, rejects, List.of(), 1);
     }
 
     /** A band in which a row pairs with all its partners. */
@@ -78,6 +79,10 @@ public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, Rejects reje
 
     public static boolean isShared(long rank) {
         return (rank & 1) != 0;
+    }
+
+    public Band withAlternatives(List<List<Bound>> windows, double share) {
+        return new Band(bounds, asOf, ties, rejects, windows, share);
     }
 
     /** Whether anything keeps the kernel from testing every pair of a key. */

@@ -74,9 +74,20 @@ final class BandTiler {
 
     BandTiler(JoinSpec spec, TaskLimits limits, ShuffleCounts counts) {
         this.spec = spec;
-        this.limits = limits;
+        this.limits = spec.band().alternatives().isEmpty() ? limits : forSquareTiles(limits);
         this.counts = counts;
         band = spec.band();
+    }
+
+    /** With alternatives a tile costs only its rows, however wide the band is. So it may have as many as a product's tile. */
+    private static TaskLimits forSquareTiles(TaskLimits limits) {
+        double factor = Math.max(1, 2 * Math.sqrt(limits.taskPairs()) / (double) limits.taskRows());
+        return new TaskLimits(
+                (long) (factor * (double) limits.taskRows()),
+                limits.taskPairs(),
+                limits.minTaskRows(),
+                limits.taskInput().times(factor),
+                limits.taskLoad());
     }
 
     /** Estimates the pairs within the band, from the blocks' samples. */

@@ -112,7 +112,7 @@ enum Condition {
 
     Band band() {
         Band.Rejects rejects = this == WINDOW_UNLESS_ENDLESS ? Band.Rejects.TIES_AND_ENDLESS : Band.Rejects.ANY;
-        return new Band(bounds(), false, Band.NONE.ties(), isRanked() ? Band.Rejects.TIES : rejects, alternatives());
+        return new Band(bounds(), false, Band.NONE.ties(), isRanked() ? Band.Rejects.TIES : rejects, alternatives(), 1);
     }
 
     private List<List<Band.Bound>> alternatives() {

@@ -135,11 +135,15 @@ public final class OnClause {
      * counts the pairs of a semi or anti join.
      */
     public Operands operands(JoinType type, Both<LongAccumulator> errors) {
-        return operands(type, errors, bands().candidates().get(0));
+        return operands(type, errors, bands().candidates().get(0), 1);
     }
 
-    /** The same with one of the {@link #bands}. */
-    public Operands operands(JoinType type, Both<LongAccumulator> errors, List<Inequality> band) {
+    /**
+     * The same with one of the {@link #bands}.
+     *
+     * @param keptShare see {@link Band}
+     */
+    public Operands operands(JoinType type, Both<LongAccumulator> errors, List<Inequality> band, double keptShare) {
         Both<SideLayout> ofBand = layouts(band, errors);
         Optional<Expression> exact = asOf.filter(any -> band.get(0).mayTie())
                 .map(marker -> withoutErrors(marker.rightValue(band.get(0)), Side.RIGHT, errors));
@@ -159,7 +163,7 @@ public final class OnClause {
         return new Operands(
                 type,
                 layouts,
-                new Band(bounds(band, layouts), isAsOf(), ties, bands().rejects(band), windows),
+                new Band(bounds(band, layouts), isAsOf(), ties, bands().rejects(band), windows, keptShare),
                 bands().residual(band),
                 errors.left());
     }

@@ -13,7 +13,13 @@ import org.apache.spark.sql.types.{DataType, LongType}
  * @param compared the type of what the query compares
  * @param mayTie whether the values are [[Ranks]] that leave the order of some pairs open
  */
-final case class Inequality(lesser: Side, values: Both[Expression], strict: Boolean, compared: DataType, mayTie: Boolean = false)
+final case class Inequality(lesser: Side, values: Both[Expression], strict: Boolean, compared: DataType, mayTie: Boolean = false) {
+
+  /** The same bound with the worst value in place of a null, so that a sample keeps such a row for its other bounds. */
+  def withoutNulls: Inequality = copy(values = Both.of[Expression] { side =>
+    Coalesce(Seq(Inequality.asLong(values.on(side)), Literal(if (side == lesser) Long.MaxValue else Long.MinValue)))
+  })
+}
 
 object Inequality {
   import ValueEncoding._

@@ -42,6 +42,6 @@ private[spark] object LeafOperands {
     val ties = seq(band.ties.parts).map { part =>
       new TieOrder.Part(place(Side.RIGHT, part.column), part.values, part.descending, part.nullsFirst)
     }
-    new Band(bounds(band.bounds), band.asOf, new TieOrder(list(ties)), band.rejects, list(seq(band.alternatives).map(bounds)))
+    new Band(bounds(band.bounds), band.asOf, new TieOrder(list(ties)), band.rejects, list(seq(band.alternatives).map(bounds)), band.keptShare)
   }
 }

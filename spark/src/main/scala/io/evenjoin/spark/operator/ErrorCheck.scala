@@ -38,7 +38,7 @@ private final class ErrorCheck(join: EvenJoinExec, clause: OnClause) extends Run
   private val errors: Both[LongAccumulator] = Both.of(_ => join.session.sparkContext.longAccumulator)
 
   /** The join's operands, which count their errors in this check's accumulators. */
-  val operands: Operands = clause.operands(join.joinType, errors, BandChoice.of(join, clause))
+  val operands: Operands = BandChoice.operands(join, clause, errors)
 
   /** Whether errors may be counted as late as when pairs are tried, and not only when rows are routed. */
   def countsPairErrors: Boolean = !join.joinType.emitsPairs && mayFailOnPairs
