@@ -9,6 +9,7 @@ import io.evenjoin.spark.write.InputFiles;
 import io.evenjoin.spark.write.StagedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Baseline;
+import io.evenjoin.storage.commit.Committed;
 import io.evenjoin.storage.commit.Output;
 import io.evenjoin.storage.version.FileVersion;
 import java.util.Objects;
@@ -75,9 +76,14 @@ public final class JoinJob {
 
     /** Plans the join and reads its footers, which can be done while the executors start. */
     public JoinJob plannedAhead() {
+        return plannedAhead(join -> join.projected().operator().openInputs());
+    }
+
+    /** Plans the join, and then takes a further step that its run would take. */
+    JoinJob plannedAhead(Consumer<PlannedJoin> step) {
         try {
             PlannedJoin join = source.planner().get();
-            join.projected().operator().openInputs();
+            step.accept(join);
             return withPlan(join);
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
             // The run meets the same failure, and knows whether to wait, start over or give up.
@@ -138,6 +144,14 @@ public final class JoinJob {
 
     private JoinSummary run(JoinProgress progress, AtomicReference<StagedJoin> staged) {
         source.validation().accept(progress);
-        return new JoinSummary(write().run(source.planner(), monitor, progress, staged), request.out());
+        AtomicReference<PlannedJoin> last = new AtomicReference<>();
+        Supplier<PlannedJoin> planner = () -> {
+            last.set(source.planner().get());
+            return last.get();
+        };
+        Committed committed = write().run(planner, monitor, progress, staged);
+        boolean testsEveryPair =
+                last.get() != null && last.get().projected().operator().testsEveryPair();
+        return new JoinSummary(committed, request.out(), testsEveryPair);
     }
 }

@@ -18,18 +18,19 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The summary of a committed join, as text and as JSON. */
-public record JoinSummary(Committed committed, String out, Phases phases) {
+public record JoinSummary(Committed committed, String out, Phases phases, boolean testsEveryPair) {
     private static final String NOT_ATOMIC =
             "On an object store a folder's files appear one by one. Readers must wait for _SUCCESS, or use --out-table.";
 
     /** The summary of a job that has just ended. If it found its result, the phases are those of the job that made it. */
-    public JoinSummary(Committed committed, String out) {
+    public JoinSummary(Committed committed, String out, boolean testsEveryPair) {
         this(
                 committed,
                 out,
                 committed.alreadyThere()
                         ? ReportPage.phasesOf(committed.manifest())
-                        : Phases.of(committed.manifest().report().stages(), Instant.now()));
+                        : Phases.of(committed.manifest().report().stages(), Instant.now()),
+                testsEveryPair);
     }
 
     public String sentence() {
@@ -73,7 +74,7 @@ public record JoinSummary(Committed committed, String out, Phases phases) {
                 .with("rounds", report.rounds())
                 .with("keys_first", json(report.keysFirst()))
                 .with("core_seconds", json(CoreTime.of(report.stages())))
-                .with("main_cause", phases.sentence())
+                .with("main_cause", phases.areMeasured() ? phases.sentence() : null)
                 .with("phases", phases.all().stream().map(PhaseSummary::json).toList())
                 .with(
                         "workers",
@@ -103,7 +104,12 @@ public record JoinSummary(Committed committed, String out, Phases phases) {
 
     private List<String> warnings() {
         Stream<String> ofStore = Stream.of(NOT_ATOMIC).filter(any -> ObjectStoreOutput.holds(out));
-        return Stream.concat(committed.manifest().report().loadWarning().stream(), ofStore)
+        JoinReport report = committed.manifest().report();
+        return Stream.of(
+                        report.loadWarning().stream(),
+                        report.everyPairWarning().filter(any -> testsEveryPair).stream(),
+                        ofStore)
+                .flatMap(each -> each)
                 .toList();
     }
 

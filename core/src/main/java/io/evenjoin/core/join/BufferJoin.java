@@ -50,7 +50,12 @@ final class BufferJoin {
 
     /** @param horizon null if the right buffer has all rows that may be a partner */
     BufferJoin(
-            JoinSpec spec, PairFilter filter, Both<SpillableBuffer> buffers, TileShare share, Horizon horizon, TaskResources resources) {
+            JoinSpec spec,
+            PairFilter filter,
+            Both<SpillableBuffer> buffers,
+            TileShare share,
+            Horizon horizon,
+            TaskResources resources) {
         this.horizon = horizon;
         this.share = share;
         this.spec = spec;
@@ -210,9 +215,10 @@ final class BufferJoin {
     }
 
     private OutputBatches nearestPairs(Slice left) {
+        NearestPairs nearest = nearest(left);
         return slices.right().isEmpty()
                 ? OutputBatches.NONE
-                : nearest(left).pairs(grouped.groups().members().left().positions());
+                : nearest.pairs(grouped.groups().members().left().positions());
     }
 
     private NearestPairs nearest(Slice left) {

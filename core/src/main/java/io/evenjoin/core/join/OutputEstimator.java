@@ -51,7 +51,8 @@ final class OutputEstimator {
             KeyGroups groups,
             BandWindows windows,
             NearestPartners nearest) {
-        this(spec, filter, batches, groups, windows, nearest, (double) (batches.left().maxRowBytes() + batches.right().maxRowBytes()));
+        this(spec, filter, batches, groups, windows, nearest, (double)
+                (batches.left().maxRowBytes() + batches.right().maxRowBytes()));
     }
 
     private OutputEstimator(
@@ -120,9 +121,9 @@ final class OutputEstimator {
     private Volume ofPasses(int group, Volume resolution) {
         Volume output = Volume.NONE;
         for (Alternatives.Pass pass : alternatives.passes(group)) {
-            output = output.plus(
-                    new OutputEstimator(pass.spec(), pass.filter(), batches, pass.groups(), pass.windows(), null, maxPairBytes)
-                            .ofAll(resolution));
+            output = output.plus(new OutputEstimator(
+                            pass.spec(), pass.filter(), batches, pass.groups(), pass.windows(), null, maxPairBytes)
+                    .ofAll(resolution));
         }
         return output;
     }

@@ -60,7 +60,9 @@ final class Rectangles {
     /** Returns the next rectangle, or null if no other pays. */
     Rectangle next() {
         while (!parts.isEmpty()) {
-            int[] rows = Arrays.stream(parts.pop()).filter(row -> count(bits[row]) > 0).toArray();
+            int[] rows = Arrays.stream(parts.pop())
+                    .filter(row -> count(bits[row]) > 0)
+                    .toArray();
             if (rows.length <= minBitsPerLine) {
                 continue;
             }

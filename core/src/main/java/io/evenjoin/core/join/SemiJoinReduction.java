@@ -67,8 +67,8 @@ public final class SemiJoinReduction {
                 rows.clear();
                 while (rows.rows() == 0) {
                     Batch batch = all.next();
-                    int[] positions =
-                            wanted.get(firstRow, firstRow + batch.rows()).stream().toArray();
+                    int[] positions = wanted.get(firstRow, firstRow + batch.rows()).stream()
+                            .toArray();
                     rows.gather(batch, positions, 0, positions.length);
                     firstRow += batch.rows();
                 }

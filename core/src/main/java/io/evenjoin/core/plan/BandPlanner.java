@@ -92,7 +92,8 @@ final class BandPlanner {
                 Both<BandSample> samples = Both.of(side -> sample(side, rows.on(side), (double) key.rows(side)));
                 boundaries.put(
                         key.hash(),
-                        BandSample.boundaries(spec, samples, limits, Both.of(side -> mostRanges(key, side)), spec.mostCandidates()));
+                        BandSample.boundaries(
+                                spec, samples, limits, Both.of(side -> mostRanges(key, side)), spec.mostCandidates()));
             }
         }
         return boundaries;
@@ -112,7 +113,10 @@ final class BandPlanner {
     private Estimate estimate(Both<BandRows> rows) {
         return new Estimate(
                 rows,
-                isSampled(rows) ? sample(Side.LEFT, rows.left(), 1).pairs(sample(Side.RIGHT, rows.right(), 1), Double.POSITIVE_INFINITY) : 0);
+                isSampled(rows)
+                        ? sample(Side.LEFT, rows.left(), 1)
+                                .pairs(sample(Side.RIGHT, rows.right(), 1), Double.POSITIVE_INFINITY)
+                        : 0);
     }
 
     private BandSample sample(Side side, BandRows rows, double standsFor) {

@@ -55,7 +55,11 @@ public record BandSample(Band band, Side side, long[][] values, double rowsEach)
      * boundaries too, because a left block's tile must fetch all the right rows of its range.
      */
     public static Both<long[]> boundaries(
-            JoinSpec spec, Both<BandSample> samples, TaskLimits limits, Both<Integer> maxSubPartitions, double mostCandidates) {
+            JoinSpec spec,
+            Both<BandSample> samples,
+            TaskLimits limits,
+            Both<Integer> maxSubPartitions,
+            double mostCandidates) {
         double taskPairs = spec.visitsPairs() && !spec.isPlainAsOf() ? limits.taskPairs() : Double.POSITIVE_INFINITY;
         Both<long[]> own = Both.of(side -> {
             BandSample sample = samples.on(side);

@@ -24,7 +24,8 @@ public final class BandSelector {
      * @param profile has the values of all the bounds, in their order
      */
     public static int narrowest(JoinSpec spec, Profile profile, List<Band.Bound> bounds, List<List<Integer>> bands) {
-        List<Double> pairs = bands.stream().map(band -> pairs(spec, profile, bounds, band)).toList();
+        List<Double> pairs =
+                bands.stream().map(band -> pairs(spec, profile, bounds, band)).toList();
         int best = IntStream.range(0, bands.size())
                 .boxed()
                 .min(Comparator.comparing(pairs::get))
@@ -33,11 +34,14 @@ public final class BandSelector {
     }
 
     /** Estimates which part of the frequent keys' pairs lies within any of these windows. */
-    public static double keptShare(JoinSpec spec, Profile profile, List<Band.Bound> bounds, List<List<Integer>> windows) {
+    public static double keptShare(
+            JoinSpec spec, Profile profile, List<Band.Bound> bounds, List<List<Integer>> windows) {
         double all = profile.keys().stream()
                 .mapToDouble(key -> (double) key.leftRows() * (double) key.rightRows())
                 .sum();
-        double kept = windows.stream().mapToDouble(window -> pairs(spec, profile, bounds, window)).sum();
+        double kept = windows.stream()
+                .mapToDouble(window -> pairs(spec, profile, bounds, window))
+                .sum();
         return kept < all && !windows.isEmpty() ? kept / all : 1;
     }
 

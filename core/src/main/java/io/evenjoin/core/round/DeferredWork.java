@@ -93,7 +93,8 @@ final class DeferredWork {
     private void repartition(KeyCount key, Side side, List<ShuffleBlock> blocks, TaskLimits limits) {
         int subPartitionsByRange =
                 boundaries.containsKey(key.hash()) ? boundaries.get(key.hash()).on(side).length + 1 : 0;
-        sources.addAll(new RepartitionPlanner(planner, limits, counts).sources(key, side, blocks, subPartitionsByRange));
+        sources.addAll(
+                new RepartitionPlanner(planner, limits, counts).sources(key, side, blocks, subPartitionsByRange));
     }
 
     /** Notes the left rows that a tile has found no partner for within its horizon. */

@@ -81,7 +81,13 @@ final class Round {
     private record OverBudget(WorkUnit.Chunks tile, Volume output) {}
 
     /** @param farKeys the hashes of an as-of join's keys of which only far rows are left. The round adds to them. */
-    Round(Planner planner, JobSize jobSize, ShuffleCounts counts, RowAccounting accounting, double coldKeyPairs, Set<Long> farKeys) {
+    Round(
+            Planner planner,
+            JobSize jobSize,
+            ShuffleCounts counts,
+            RowAccounting accounting,
+            double coldKeyPairs,
+            Set<Long> farKeys) {
         this.farKeys = farKeys;
         this.planner = planner;
         this.jobSize = jobSize;

@@ -94,7 +94,8 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
             };
             OutputBatches outputs = BatchJoin.listed(
                     spec.allPairs(spec.band().bounds())
-.with(new Band(spec.band().bounds()).withAlternatives(spec.band().alternatives(), 1)),
+                            .with(new Band(spec.band().bounds())
+                                    .withAlternatives(spec.band().alternatives(), 1)),
                     counting,
                     sample.map(RowSample::batch));
             for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {

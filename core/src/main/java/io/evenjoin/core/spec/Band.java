@@ -26,7 +26,14 @@ import java.util.List;
  *     columns may be null, which puts a row in no pair of that window.
  * @param keptShare about which part of the pairs lies within an alternative, or 1 if that is not known
  */
-public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, Rejects rejects, List<List<Bound>> alternatives, double keptShare) implements Serializable {
+public record Band(
+        List<Bound> bounds,
+        boolean asOf,
+        TieOrder ties,
+        Rejects rejects,
+        List<List<Bound>> alternatives,
+        double keptShare)
+        implements Serializable {
     public static final Band NONE = new Band(List.of());
 
     /** Which pairs within the band the join's filter can reject. */

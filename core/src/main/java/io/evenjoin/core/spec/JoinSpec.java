@@ -72,7 +72,8 @@ public record JoinSpec(
     }
 
     public JoinSpec with(Band other) {
-        return new JoinSpec(type, columnTypes, keys, other, filtered, tuning, packing, hash, dictionaries, narrowerJoins);
+        return new JoinSpec(
+                type, columnTypes, keys, other, filtered, tuning, packing, hash, dictionaries, narrowerJoins);
     }
 
     public JoinSpec withNarrowerJoins(int count) {

@@ -76,7 +76,8 @@ public sealed interface WorkUnit extends Serializable {
      * @param budget the most output; a tile that estimates more emits nothing and reports its estimate
      * @param horizon null, unless the tile of an as-of join has only the nearest right rows
      */
-    record Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared, TileShare share, Volume budget, Horizon horizon) implements WorkUnit {
+    record Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared, TileShare share, Volume budget, Horizon horizon)
+            implements WorkUnit {
         public Chunks(Fetch fetch, KeyPath path, Both<Boolean> shared) {
             this(fetch, path, shared, TileShare.WHOLE, Volume.UNLIMITED, null);
         }

@@ -19,8 +19,6 @@ import io.evenjoin.core.task.TileShare;
 import io.evenjoin.core.task.WorkUnit;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -67,7 +65,7 @@ final class AsOfTiler {
     private final boolean isReduced;
     private final boolean triesNearest;
     private final double mostCandidates;
-    private final List<Both<List<ShuffleBlock>>> tiles = new ArrayList<>();
+    private final List<NearestBlocks> tiles = new ArrayList<>();
     private long rowsAffordable;
     private boolean tooCoarse;
 
@@ -95,15 +93,16 @@ final class AsOfTiler {
             addReducedTiles(blocks);
         } else {
             rowsAffordable = BandTiler.TOLERATED_COPIES * BandTiler.rows(blocks);
-            halve(tileOf(blocks.left(), blocks.right()));
+            halve(tileOf(blocks.left(), new NearestBlocks(band, blocks, List.of())));
         }
         if (needsRepartitioning()) {
             return BandTiler.repartition(spec, blocks, limits, mostCandidates);
         }
-        if (triesNearest && tiles.stream().map(this::nearest).anyMatch(tile -> rightParts(tile) > 1)) {
+        List<Both<List<ShuffleBlock>>> fetched =
+                tiles.stream().map(NearestBlocks::blocks).toList();
+        if (triesNearest && fetched.stream().anyMatch(tile -> rightParts(tile) > 1)) {
             return new AsOfTiler(spec, limits, counts, key, /* isFar= */ true).tile(unsorted);
         }
-        List<Both<List<ShuffleBlock>>> fetched = tiles.stream().map(this::nearest).toList();
         List<Tiling.TileParts> inParts = fetched.stream()
                 .map(tile -> new Tiling.TileParts(tile.left(), Chunking.even(tile.right(), rightParts(tile))))
                 .toList();
@@ -113,9 +112,9 @@ final class AsOfTiler {
         KeyPath path = new Grid(1, 1).path(key);
         Both<Boolean> shared = new Both<>(false, true);
         List<Task> tasks = new ArrayList<>();
-        for (int i = 0; i < tiles.size(); i++) {
-            Both<List<ShuffleBlock>> tile = fetched.get(i);
-            WorkUnit.Horizon horizon = horizon(tiles.get(i).right(), tile.right());
+        for (NearestBlocks nearest : tiles) {
+            Both<List<ShuffleBlock>> tile = nearest.blocks();
+            WorkUnit.Horizon horizon = nearest.horizon(key.hash());
             tasks.add(Task.of(
                     new WorkUnit.Chunks(counts.fetch(tile), path, shared, TileShare.WHOLE, Volume.UNLIMITED, horizon),
                     BandTiler.pairs(spec, tile, mostCandidates),
@@ -140,7 +139,7 @@ final class AsOfTiler {
                         .getValue()
                         .right()
                         .add(right));
-        tiles.addAll(byMapper.values());
+        byMapper.values().forEach(tile -> tiles.add(new NearestBlocks(band, tile, List.of())));
     }
 
     /**
@@ -155,85 +154,32 @@ final class AsOfTiler {
         return ofRight > BandTiler.TOLERATED_OVERLOAD ? Math.min((long) Math.ceil(ofRight), most) : 1;
     }
 
-    /** @param whole has all the right blocks that may be needed */
-    private void halve(Both<List<ShuffleBlock>> whole) {
+    private void halve(NearestBlocks nearest) {
         if (needsRepartitioning()) {
             return;
         }
-        Both<List<ShuffleBlock>> tile = nearest(whole);
+        Both<List<ShuffleBlock>> tile = nearest.blocks();
         double ofLeft = Math.max(
-                overload(tile.left()), BandTiler.pairs(spec, tile, mostCandidates) / limits.taskPairs() / (double) rightParts(tile));
+                overload(tile.left()),
+                BandTiler.pairs(spec, tile, mostCandidates) / limits.taskPairs() / (double) rightParts(tile));
         double ofRight = overload(tile.right());
         if (tile.left().size() > 1 && ofLeft + ofRight > 1) {
-            List<Both<List<ShuffleBlock>>> halves = Chunking.halves(tile.left()).stream()
-                    .map(half -> tileOf(half, whole.right()))
+            List<NearestBlocks> halves = Chunking.halves(tile.left()).stream()
+                    .map(half -> tileOf(half, nearest))
                     .toList();
-            if (ofLeft > 0.5 || halves.stream().anyMatch(half -> overload(nearest(half).right()) < MAX_KEPT_BY_HALF * ofRight)) {
+            if (ofLeft > 0.5 || halves.stream().anyMatch(half -> overload(half.right()) < MAX_KEPT_BY_HALF * ofRight)) {
                 halves.forEach(this::halve);
                 return;
             }
         }
-        tiles.add(whole);
+        tiles.add(nearest);
         rowsAffordable -= BandTiler.rows(tile);
         // If no block is ever too early, finer ranges cannot shorten the right side.
-        boolean rangesHelp = knowsMatches || !counts.routes().isRangePartitioned(key.hash()) || (triesNearest && counts.routes().round() == 1);
+        boolean rangesHelp = knowsMatches
+                || !counts.routes().isRangePartitioned(key.hash())
+                || (triesNearest && counts.routes().round() == 1);
         tooCoarse |= ofLeft > BandTiler.TOLERATED_OVERLOAD
                 || (rangesHelp && (ofRight > BandTiler.TOLERATED_OVERLOAD || rowsAffordable < 0));
-    }
-
-    /**
-     * Returns the tile without the right blocks that lie beyond a margin of rows, counted from the left row that has the
-     * fewest candidates.
-     */
-    private Both<List<ShuffleBlock>> nearest(Both<List<ShuffleBlock>> tile) {
-        if (!triesNearest) {
-            return tile;
-        }
-        long start = tile.left().stream().mapToLong(this::farEnd).max().orElseThrow();
-        Iterator<ShuffleBlock> beyond = tile.right().stream()
-                .filter(block -> nearEnd(block) > start)
-                .sorted(Comparator.comparingLong(this::farEnd))
-                .iterator();
-        long margin = Math.max(1, limits.minTaskRows() / MARGINS_PER_SMALLEST_TASK);
-        while (beyond.hasNext()) {
-            ShuffleBlock last = beyond.next();
-            margin -= last.rows();
-            if (margin <= 0) {
-                return new Both<>(
-                        tile.left(),
-                        tile.right().stream()
-                                .filter(block -> nearEnd(block) <= farEnd(last))
-                                .toList());
-            }
-        }
-        return tile;
-    }
-
-    /** Null if no needed block is left out. */
-    private WorkUnit.Horizon horizon(List<ShuffleBlock> needed, List<ShuffleBlock> fetched) {
-        if (fetched.size() == needed.size()) {
-            return null;
-        }
-        long reach = fetched.stream().mapToLong(this::nearEnd).max().orElseThrow();
-        long nearest = needed.stream()
-                .mapToLong(this::nearEnd)
-                .filter(end -> end > reach)
-                .min()
-                .orElseThrow();
-        return new WorkUnit.Horizon(key.hash(), isBackward() ? ~nearest : nearest);
-    }
-
-    /** A block's two ends in the first bound. They are inverted in a backward join, so that they rise with the distance. */
-    private long nearEnd(ShuffleBlock block) {
-        return isBackward() ? ~block.bandStats().greatest()[0] : block.bandStats().least()[0];
-    }
-
-    private long farEnd(ShuffleBlock block) {
-        return isBackward() ? ~block.bandStats().least()[0] : block.bandStats().greatest()[0];
-    }
-
-    private boolean isBackward() {
-        return band.bounds().get(0).lesser() == RIGHT;
     }
 
     /** Returns the size of these blocks, as a multiple of a task's input. */
@@ -241,14 +187,16 @@ final class AsOfTiler {
         return ShuffleCounts.total(blocks).volume().over(limits.input(limits.taskRows()));
     }
 
-    /** Returns these left blocks with the right ones that they need. */
-    private Both<List<ShuffleBlock>> tileOf(List<ShuffleBlock> left, List<ShuffleBlock> right) {
-        List<ShuffleBlock> needed = BandTiler.canMatch(band, RIGHT, new Both<>(left, right));
+    /** Returns these left blocks of a larger tile with the right ones that they need, or try first. */
+    private NearestBlocks tileOf(List<ShuffleBlock> left, NearestBlocks larger) {
+        List<ShuffleBlock> needed = BandTiler.canMatch(band, RIGHT, new Both<>(left, larger.right()));
+        boolean backward = band.bounds().get(0).lesser() == RIGHT;
         nearestMatchOfAll(left, needed)
-                .ifPresent(match -> needed.removeIf(block -> isBackward()
+                .ifPresent(match -> needed.removeIf(block -> backward
                         ? block.bandStats().greatest()[0] < match
                         : block.bandStats().least()[0] > match));
-        return new Both<>(left, needed);
+        NearestBlocks tile = new NearestBlocks(band, new Both<>(left, needed), larger.beyond());
+        return triesNearest ? tile.within(Math.max(1, limits.minTaskRows() / MARGINS_PER_SMALLEST_TASK)) : tile;
     }
 
     /** Returns the nearest value of a right row that is known to match every one of the left rows. */

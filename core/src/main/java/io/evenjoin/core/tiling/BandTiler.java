@@ -120,7 +120,8 @@ final class BandTiler {
     }
 
     /** Returns the decision to range-partition a key in the next round, at boundaries from its blocks' samples. */
-    static Tiling.RepartitionByRange repartition(JoinSpec spec, Both<List<ShuffleBlock>> blocks, TaskLimits limits, double mostCandidates) {
+    static Tiling.RepartitionByRange repartition(
+            JoinSpec spec, Both<List<ShuffleBlock>> blocks, TaskLimits limits, double mostCandidates) {
         Both<BandSample> samples = Both.of(side -> BandSample.of(spec.band(), side, blocks.on(side), BOUNDARY_SAMPLE));
         int maxSubPartitions = spec.tuning().maxFanOut() * spec.tuning().maxFanOut();
         return new Tiling.RepartitionByRange(

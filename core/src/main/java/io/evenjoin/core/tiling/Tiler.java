@@ -47,7 +47,8 @@ import java.util.stream.Stream;
  *
  * @param farKeys the hashes of the keys whose left rows have found no partner among the nearest right rows
  */
-public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, BroadcastPolicy broadcasts, Set<Long> farKeys) {
+public record Tiler(
+        Planner planner, TaskLimits limits, ShuffleCounts counts, BroadcastPolicy broadcasts, Set<Long> farKeys) {
     private static final int TOLERATED_OVERLOAD = 2;
 
     /** So many keys are laid out at once. Later ones then know whether a broadcast is still possible. */
@@ -96,7 +97,8 @@ public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, Br
                 .plus(ShuffleCounts.total(blocks.right()))
                 .volume());
         if (planner.spec().band().asOf()) {
-            return new Options(new AsOfTiler(planner.spec(), ofKey, counts, key, farKeys.contains(key.hash())).tile(blocks));
+            return new Options(
+                    new AsOfTiler(planner.spec(), ofKey, counts, key, farKeys.contains(key.hash())).tile(blocks));
         }
         if (planner.spec().band().exists()) {
             return new Options(new BandTiler(planner.spec(), ofKey, counts).tile(key, blocks));
@@ -138,7 +140,8 @@ public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, Br
 
     /** Returns range boundaries for a key under a band. */
     public static Both<long[]> ranges(JoinSpec spec, Both<List<ShuffleBlock>> blocks, TaskLimits limits) {
-        return BandTiler.repartition(spec, blocks, limits, spec.mostCandidates()).boundaries();
+        return BandTiler.repartition(spec, blocks, limits, spec.mostCandidates())
+                .boundaries();
     }
 
     private Tiling tiling(KeyCount key, KeyPath path, Both<Chunking> chunks, Optional<Side> stays) {

@@ -129,7 +129,8 @@ enum Condition {
     private List<Band.Bound> bounds() {
         return switch (this) {
             case NONE, FILTER, FILTER_THAT_NONE_PASS, NEAR, ELSEWHERE, PLACE_OR_WINDOW -> List.of();
-            case BEFORE, BEFORE_AND_FILTER, BEFORE_AND_NEAR, BEFORE_AND_ELSEWHERE, BEFORE_AND_PLACE_OR_WINDOW -> List.of(bound(LEFT, TIME, TIME, true));
+            case BEFORE, BEFORE_AND_FILTER, BEFORE_AND_NEAR, BEFORE_AND_ELSEWHERE, BEFORE_AND_PLACE_OR_WINDOW ->
+                List.of(bound(LEFT, TIME, TIME, true));
             case LEFT_IN_WINDOW, WINDOW_AND_FILTER, WINDOW_AND_NEAR, WINDOW_UNLESS_ENDLESS, RANKED_WINDOW, BOX ->
                 List.of(bound(RIGHT, TIME, TIME, false), bound(LEFT, TIME, END, false));
             case RANKED_BEFORE -> List.of(bound(LEFT, TIME, TIME, false));

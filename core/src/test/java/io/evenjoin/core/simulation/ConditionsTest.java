@@ -48,8 +48,8 @@ class ConditionsTest {
     @EnumSource(names = {"INNER", "FULL"})
     void pairsThatAllPassBecomeTiles(JoinType type) {
         List<Boolean> tiled = Seeds.check(CASES, random -> {
-            Condition condition = pick(
-                    random, Condition.ELSEWHERE, Condition.BEFORE_AND_ELSEWHERE, Condition.BEFORE, ranked(random));
+            Condition condition =
+                    pick(random, Condition.ELSEWHERE, Condition.BEFORE_AND_ELSEWHERE, Condition.BEFORE, ranked(random));
             return check(job(type, condition, random), random);
         });
         if (Seeds.runsAllCases()) {
@@ -62,8 +62,8 @@ class ConditionsTest {
     @EnumSource(names = {"INNER", "LEFT"})
     void anAsOfJoinFindsPartnersBeyondTheNearestBlocks(JoinType type) {
         Seeds.check(CASES, random -> {
-            Condition condition = pick(
-                    random, Condition.BEFORE_AND_ELSEWHERE, Condition.BEFORE_AND_NEAR, Condition.WINDOW_AND_NEAR);
+            Condition condition =
+                    pick(random, Condition.BEFORE_AND_ELSEWHERE, Condition.BEFORE_AND_NEAR, Condition.WINDOW_AND_NEAR);
             return check(job(type, Condition.NONE, random).asOf(condition), random);
         });
     }

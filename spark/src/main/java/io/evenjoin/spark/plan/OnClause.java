@@ -89,9 +89,11 @@ public final class OnClause {
     }
 
     /** Whether it has a two-sided predicate but no band and no other windows, so that each pair of a key must be tested. */
-    boolean testsEveryPair() {
+    public boolean testsEveryPair() {
         BandFinder bands = bands();
-        return bands.candidates().get(0).isEmpty() && !bands.residual(List.of()).isEmpty() && bands.alternatives(List.of()).isEmpty();
+        return bands.candidates().get(0).isEmpty()
+                && !bands.residual(List.of()).isEmpty()
+                && bands.alternatives(List.of()).isEmpty();
     }
 
     /**
@@ -156,7 +158,8 @@ public final class OnClause {
                                         .map(bound -> bound.values().on(side)))
                         .toList()));
         List<List<Band.Bound>> windows = alternatives.stream()
-                .map(window -> window.stream().map(bound -> find(bound, layouts)).toList())
+                .map(window ->
+                        window.stream().map(bound -> find(bound, layouts)).toList())
                 .toList();
         TieOrder ties = asOf.map(marker -> marker.tieOrder(layouts.right(), band.get(0), exact))
                 .orElse(Band.NONE.ties());
@@ -171,7 +174,8 @@ public final class OnClause {
     private static Band.Bound find(Inequality bound, Both<SideLayout> layouts) {
         return new Band.Bound(
                 bound.lesser(),
-                Both.of(side -> SideLayout.indexOf(bound.values().on(side), layouts.on(side).columns())),
+                Both.of(side -> SideLayout.indexOf(
+                        bound.values().on(side), layouts.on(side).columns())),
                 bound.strict());
     }
 

@@ -72,15 +72,21 @@ case class EvenJoinExec(
 
   override def operands: Operands = errorCheck.operands
 
+  def testsEveryPair: Boolean = clause.testsEveryPair
+
   /** Whether a run must try all pairs itself, to learn if the condition raises an error. */
   def countsPairErrors: Boolean = errorCheck.countsPairErrors
 
   /** Reads the inputs' footers ahead of the next run. That needs no executor. */
   def openInputs(): Both[PlanInput] = {
     val both = Option(opened.get).getOrElse(newInputs())
-    Concurrently.map(Seq(both.left, both.right).asJava, (input: PlanInput) => input.open())
+    openTogether(both)
     opened.set(both)
     both
+  }
+
+  private def openTogether(both: Both[PlanInput]): Unit = {
+    val _ = Concurrently.map(Seq(both.left, both.right).asJava, (input: PlanInput) => input.open())
   }
 
   /** Makes the output that goes to Spark's operators. They have read none of it yet, so the run may start over. */
@@ -95,6 +101,7 @@ case class EvenJoinExec(
     val ahead = Option(opened.getAndSet(null))
     reruns.check()
     inputs = inLeaves.map(_.inputs).orElse(ahead).getOrElse(newInputs())
+    if (inputs.left.hasManyFiles && inputs.right.hasManyFiles) openTogether(inputs)
     val operands = inLeaves.fold(this.operands)(_.operands)
     val now = ClusterSize.now(sparkContext, inputs.left.sourceBytes + inputs.right.sourceBytes)
     val cluster = getTagValue(EvenJoinExec.Fingerprint).filter(_ => repeatable && !packing.aggregated)

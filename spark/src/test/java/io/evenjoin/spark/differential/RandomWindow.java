@@ -69,7 +69,8 @@ final class RandomWindow {
                 "@.ts = #.ts",
                 "@.t + 1 = #.n",
                 "@.id IN (#.twin, #.life)"));
-        return dice.pick(equality, equality, equality + " AND " + oneSided(), window(), oneSided() + " AND " + oneSided());
+        return dice.pick(
+                equality, equality, equality + " AND " + oneSided(), window(), oneSided() + " AND " + oneSided());
     }
 
     String window() {

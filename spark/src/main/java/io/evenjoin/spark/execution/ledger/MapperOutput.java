@@ -8,6 +8,7 @@ import io.evenjoin.core.filter.UnroutedRows.Padded;
 import io.evenjoin.core.join.PaddedBatches;
 import io.evenjoin.core.progress.FinishedSplits;
 import io.evenjoin.core.result.Candidates;
+import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.spec.JoinSpec;
@@ -120,6 +121,10 @@ public final class MapperOutput<R> implements Serializable {
     /** How many rows {@link #padded} has found to be an earlier run's. */
     long unwrittenRows(Side side) {
         return unwritten.on(side).values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    public CopyPolicy copyPolicy() {
+        return sinks.copyPolicy();
     }
 
     public Attempt open(JoinSpec spec, Side side, TaskContext context) {
