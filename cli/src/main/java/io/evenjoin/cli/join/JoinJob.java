@@ -11,6 +11,7 @@ import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Baseline;
 import io.evenjoin.storage.commit.Committed;
 import io.evenjoin.storage.commit.Output;
+import io.evenjoin.storage.store.ErasureCoding;
 import io.evenjoin.storage.version.FileVersion;
 import java.util.Objects;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SparkSession;
 
 /** A join that has passed every check that reads no row, and is ready to run. */
@@ -150,8 +152,13 @@ public final class JoinJob {
             return last.get();
         };
         Committed committed = write().run(planner, monitor, progress, staged);
-        boolean testsEveryPair =
-                last.get() != null && last.get().projected().operator().testsEveryPair();
-        return new JoinSummary(committed, request.out(), testsEveryPair);
+        return new JoinSummary(
+                committed,
+                request.out(),
+                Optional.of(request.out())
+                        .filter(out -> out.startsWith("hdfs:"))
+                        .flatMap(out -> ErasureCoding.warningFor(
+                                new Path(out), source.spark().sessionState().newHadoopConf())),
+                last.get() != null && last.get().projected().operator().testsEveryPair());
     }
 }

@@ -34,7 +34,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Both inputs of a join as they lie in its {@link Exchange}, round by round. It runs the map stages and owns
+ * Both inputs of a join as they lie in the {@link Exchange}, round by round. It runs the map stages and owns
  * what they leave on the executors, until it is closed. {@link SparkStages} joins the rows.
  */
 public final class RoutedTables implements AutoCloseable {
@@ -113,7 +113,10 @@ public final class RoutedTables implements AutoCloseable {
                                 List.of(reader.read(source.next(), context)).iterator()),
                 sources.stream().map(Source::cost).toList(),
                 EarlyFetch.NONE);
-        bucketCache.removeAll();
+        // The cache is filled only after the second of two passes.
+        if (routes.round() > 1) {
+            bucketCache.removeAll(spark);
+        }
         return counts;
     }
 
@@ -171,7 +174,7 @@ public final class RoutedTables implements AutoCloseable {
     /** Frees the disks for the next wave. Nothing that it stores has the name of something that is being removed. */
     public void clear() {
         refetchedByEarlierWaves = refetchedBytes();
-        bucketCache.removeAll();
+        bucketCache.removeAll(spark);
         removeKeptMatches();
         removeShuffles();
         bucketCache = BucketCache.of(spark, spec);
@@ -180,7 +183,7 @@ public final class RoutedTables implements AutoCloseable {
 
     @Override
     public void close() {
-        bucketCache.removeAll();
+        bucketCache.removeAll(spark);
         removeKeptMatches();
         removeShuffles();
         input.close();
