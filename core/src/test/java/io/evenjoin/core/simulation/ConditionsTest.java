@@ -44,6 +44,40 @@ class ConditionsTest {
         Seeds.check(CASES, random -> check(job(type, Condition.NONE, random).asOf(ranked(random)), random));
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"INNER", "FULL"})
+    void pairsThatAllPassBecomeTiles(JoinType type) {
+        List<Boolean> tiled = Seeds.check(CASES, random -> {
+            Condition condition =
+                    pick(random, Condition.ELSEWHERE, Condition.BEFORE_AND_ELSEWHERE, Condition.BEFORE, ranked(random));
+            return check(job(type, condition, random), random);
+        });
+        if (Seeds.runsAllCases()) {
+            assertThat(tiled).contains(true);
+        }
+    }
+
+    /** With many places nearly every pair passes the first conditions, and hardly any the last. */
+    @ParameterizedTest
+    @EnumSource(names = {"INNER", "LEFT"})
+    void anAsOfJoinFindsPartnersBeyondTheNearestBlocks(JoinType type) {
+        Seeds.check(CASES, random -> {
+            Condition condition =
+                    pick(random, Condition.BEFORE_AND_ELSEWHERE, Condition.BEFORE_AND_NEAR, Condition.WINDOW_AND_NEAR);
+            return check(job(type, Condition.NONE, random).asOf(condition), random);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void thePassesOfAlternativesGiveEachPairOnce(JoinType type) {
+        Seeds.check(CASES, random -> {
+            Condition condition =
+                    pick(random, Condition.BOX, Condition.PLACE_OR_WINDOW, Condition.BEFORE_AND_PLACE_OR_WINDOW);
+            return check(job(type, condition, random), random);
+        });
+    }
+
     private static Condition ranked(Random random) {
         return pick(random, Condition.RANKED_BEFORE, Condition.RANKED_WINDOW);
     }

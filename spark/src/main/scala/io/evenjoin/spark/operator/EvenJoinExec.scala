@@ -72,6 +72,8 @@ case class EvenJoinExec(
 
   override def operands: Operands = errorCheck.operands
 
+  def testsEveryPair: Boolean = clause.testsEveryPair
+
   /** Whether a run must try all pairs itself, to learn if the condition raises an error. */
   def countsPairErrors: Boolean = errorCheck.countsPairErrors
 
