@@ -13,6 +13,7 @@
  * </pre>
  *
  * <p>The {@link io.evenjoin.storage.commit.Manifest} is committed with the files, and lets a repeated job recognise its
- * own result.
+ * own result. {@link io.evenjoin.storage.commit.RunWrite} makes a write take effect once for a run id, and
+ * {@link io.evenjoin.storage.commit.WholeListing} keeps readers from seeing a part of a commit.
  */
 package io.evenjoin.storage.commit;
