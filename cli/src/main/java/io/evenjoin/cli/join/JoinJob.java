@@ -9,7 +9,9 @@ import io.evenjoin.spark.write.InputFiles;
 import io.evenjoin.spark.write.StagedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Baseline;
+import io.evenjoin.storage.commit.Committed;
 import io.evenjoin.storage.commit.Output;
+import io.evenjoin.storage.store.ErasureCoding;
 import io.evenjoin.storage.version.FileVersion;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,6 +19,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SparkSession;
 
 /** A join that has passed every check that reads no row, and is ready to run. */
@@ -75,9 +78,14 @@ public final class JoinJob {
 
     /** Plans the join and reads its footers, which can be done while the executors start. */
     public JoinJob plannedAhead() {
+        return plannedAhead(join -> join.projected().operator().openInputs());
+    }
+
+    /** Plans the join, and then takes a further step that its run would take. */
+    JoinJob plannedAhead(Consumer<PlannedJoin> step) {
         try {
             PlannedJoin join = source.planner().get();
-            join.projected().operator().openInputs();
+            step.accept(join);
             return withPlan(join);
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
             // The run meets the same failure, and knows whether to wait, start over or give up.
@@ -138,6 +146,13 @@ public final class JoinJob {
 
     private JoinSummary run(JoinProgress progress, AtomicReference<StagedJoin> staged) {
         source.validation().accept(progress);
-        return new JoinSummary(write().run(source.planner(), monitor, progress, staged), request.out());
+        Committed committed = write().run(source.planner(), monitor, progress, staged);
+        return new JoinSummary(
+                committed,
+                request.out(),
+                Optional.of(request.out())
+                        .filter(out -> out.startsWith("hdfs:"))
+                        .flatMap(out -> ErasureCoding.warningFor(
+                                new Path(out), source.spark().sessionState().newHadoopConf())));
     }
 }

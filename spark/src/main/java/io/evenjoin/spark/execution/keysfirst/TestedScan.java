@@ -79,7 +79,8 @@ final class TestedScan implements RoutedInput {
                     return new TestedRows(
                             spec, plan, side, layouts.on(side), rows, source.testFor(side, task, context));
                 });
-        splits = new SplitScan(whole, joins(tested, mappersPad, output), output, splitIds(inputs, spec));
+        splits = new SplitScan(
+                whole, joins(tested, mappersPad, output, whole.scanned()), output, splitIds(inputs, spec));
         kept = splits.toRoute();
         rejected = rejected(tested, keptChecksums);
     }
@@ -99,7 +100,9 @@ final class TestedScan implements RoutedInput {
         return Optional.of(rejected);
     }
 
-    private static RDD<SplitJoin> joins(RDD<TestedRows> tested, Both<Boolean> mappersPad, MapperOutput<?> output) {
+    private static RDD<SplitJoin> joins(
+            RDD<TestedRows> tested, Both<Boolean> mappersPad, MapperOutput<?> output, List<Volume> sizes) {
+        double[] bytes = sizes.stream().mapToDouble(Volume::bytes).toArray();
         return new MappedRdd<>(tested, (own, context) -> {
             TestedRows rows = own.next();
             Supplier<StreamedRows> tally = () -> new StreamedRows(
@@ -109,7 +112,7 @@ final class TestedScan implements RoutedInput {
                     0,
                     mappersPad.on(rows.side()) ? rows.leftOut() : 0,
                     rows.keptChecksum());
-            return List.of(new SplitJoin(rows.side(), rows.kept(output, context), tally))
+            return List.of(new SplitJoin(rows.side(), rows.kept(output, bytes[context.partitionId()], context), tally))
                     .iterator();
         });
     }

@@ -23,6 +23,7 @@ import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.side.JoinInput;
 import io.evenjoin.spark.execution.side.JoinInput.Coverage;
 import io.evenjoin.spark.execution.split.SplitScan;
+import io.evenjoin.spark.execution.split.StoredScan;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.stage.MappedRdd;
@@ -91,9 +92,12 @@ public final class StreamedJoin implements RoutedInput {
         this.choice = choice;
         streamed = choice.stream().streamed();
         int fewestSplits = choice.workers() == 1 ? 1 : StreamLoads.MIN_SPLITS_PER_WORKER * choice.workers();
-        boolean mayPay =
-                ofSinks.mode() == CopyPolicy.Mode.ALWAYS || choice.stream().keepsEveryRow(spec.type());
-        copying = mayPay && !inputs.on(streamed).isFiltered() ? ofSinks : CopyPolicy.NEVER;
+        boolean mayPay = ofSinks.mode() == CopyPolicy.Mode.ALWAYS
+                || CopyPolicy.areEnough(choice.stream().keptShare(spec.type()), 1);
+        copying = mayPay ? ofSinks : CopyPolicy.NEVER;
+        boolean mayCopyWhole = copying.allows(streamed)
+                && !inputs.on(streamed).isFiltered()
+                && (ofSinks.mode() == CopyPolicy.Mode.ALWAYS || choice.stream().keepsEveryRow(spec.type()));
         int tasks = inputs.on(streamed)
                 .sizesByPartition(spec.tuning())
                 .map(List::size)
@@ -102,7 +106,7 @@ public final class StreamedJoin implements RoutedInput {
                 .withCores(Math.max(fewestSplits, spec.tuning().cores()))
                 .withScannedPerRouted(choice.stream()
                         .scannedPerRouted(spec.type(), tasks / spec.tuning().cores()));
-        scanSpec = spec.with(copying.allows(streamed) ? ofScan.withWholeRowGroups() : ofScan);
+        scanSpec = spec.with(mayCopyWhole ? ofScan.withWholeRowGroups() : ofScan);
         Side built = streamed.other();
         builtSide = InputScan.of(built, inputs.on(built), operands.layouts().on(built), spec);
         tables = ExecutorTables.of(spec, choice.stream(), builtSide.partitions());
@@ -249,7 +253,7 @@ public final class StreamedJoin implements RoutedInput {
         return new MappedRdd<>(
                 splits,
                 (source, context) -> List.<BatchSource>of(
-                                new StreamedSplit.Copyable(source.next(), policy, bytes[context.partitionId()]))
+                                new StoredScan(source.next(), policy, bytes[context.partitionId()]))
                         .iterator());
     }
 
