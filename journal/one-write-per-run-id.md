@@ -37,10 +37,10 @@ Refusing a stream's second micro-batch looked enough, but is not. After the refu
 
 `KilledRuns` kills six kinds of write at each call to the folder and to the record. It then kills a cleaner and the first retry, lets the driver wake, loads or compacts, and retries with other rows. The folder must hold exactly one try's rows.
 
-With a kill at every call, all 48 combinations passed on a local disk. Real drivers that were killed after their first rename were completed by a rerun in a new process: an append, a dynamic overwrite and an update without an id, and an append with the time in it under an id.
+With a kill at every call, all 48 combinations passed on a local disk. The test fails if cleaners leave no proof, or if a retry writes over a finished entry. Real drivers that were killed after their first rename were completed by a rerun in a new process: an append, a dynamic overwrite and an update without an id, and an append with the time in it under an id.
 
 ## What it changed
 
-The commit that made the change deleted 4,704 lines of main code and added 1,252, counting rewritten files in both, and deleted 2,389 lines of tests for 598. Eighteen known issues went, and one stands for the price: a used id skips another load of the same tables.
+The commit that made the change deleted 4,704 lines of main code and added 1,252, counting rewritten files in both, and deleted 2,389 lines of tests for 598. Seventeen known issues went, and one stands for the price: a used id skips another load of the same tables.
 
 `storage/commit` is still one package. Its jobs refer to each other in cycles (`Output` and `Manifest` to `ObjectStoreOutput`, `FoldersAbove` to `MissingFiles`, `ExistingOutput` to the names of run records), so dividing it takes new interfaces and makes `JobFolder` public.
