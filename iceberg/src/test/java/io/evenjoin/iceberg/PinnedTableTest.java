@@ -10,7 +10,6 @@ import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.iceberg.catalog.Tables;
 import io.evenjoin.iceberg.read.ParquetExport;
 import io.evenjoin.iceberg.read.PinnedTable;
-import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Committed;
@@ -127,13 +126,8 @@ class PinnedTableTest {
         table.updateSchema().renameColumn("visit", "old").commit();
         table.updateSchema().renameColumn("id", "visit").commit();
 
-        Warehouse.SPARK.conf().set(Setting.DIRECT_TABLE_READS.key(), true);
-        try {
-            assertThat(warehouse.read(CLICKS).inputFiles()).hasSize(1);
-            commit(selfJoin(CLICKS));
-        } finally {
-            Warehouse.SPARK.conf().unset(Setting.DIRECT_TABLE_READS.key());
-        }
+        assertThat(warehouse.read(CLICKS).inputFiles()).hasSize(1);
+        commit(selfJoin(CLICKS));
 
         assertThat(warehouse.read(RESULT).columns()).containsExactly("visit", "site", "old", "same");
         assertThat(column(warehouse.read(RESULT).orderBy("visit"), "visit"))

@@ -173,7 +173,7 @@ public final class SparkOptions {
                     "Set the variable EVENJOIN_LOG to warn, info or debug.");
         }
         List<String> ours = Stream.of(Setting.values()).map(Setting::key).toList();
-        if (key.startsWith("spark.evenjoin.") && !ours.contains(key)) {
+        if (key.startsWith("spark.evenjoin.") && !ours.contains(key) && !Setting.REMOVED.contains(key)) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION, "There is no setting " + key + ".", Suggestions.remedy(key, ours));
         }

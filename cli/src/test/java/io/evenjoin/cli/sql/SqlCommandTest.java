@@ -99,6 +99,12 @@ class SqlCommandTest {
     }
 
     @Test
+    void aSettingThatIsRemovedMayStillBePassed() {
+        assertThat(sql("SELECT 1 n", "--conf=spark.evenjoin.evenWaves=false").out())
+                .startsWith("n\n1\n{");
+    }
+
+    @Test
     void aBadQueryIsTheUsersError() {
         sql("SELECT price FROM l").failed(2, "BAD_QUERY", "`price`");
         sql("INSERT INTO l FROM l SELECT *").failed(2, "BAD_QUERY", "INSERT");

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.spark.sql.internal.SQLConf;
 
@@ -43,15 +44,6 @@ public enum Setting {
             "true",
             "Whether a written explode runs on the rows of one side, count(DISTINCT) drops duplicates before the pairs are made,"
                     + " and a written ORDER BY takes its ranges from a sample of the join."),
-    EVEN_WAVES(
-            "evenWaves",
-            "true",
-            "Whether a write that reads a shuffle of Spark's, as after a sort or a window, coalesces its partitions into"
-                    + " equal tasks whose number is a multiple of the cores."),
-    MERGE_STATEMENTS(
-            "mergeStatements",
-            "true",
-            "Whether evenjoin runs every large join of a MERGE into Iceberg or Delta, even without skew, and writes the new files for Delta."),
     /**
      * With fail, no statement loses promises 2 and 4 unnoticed. It is not the default because it refuses writes that work
      * in a stock Spark, such as those of CSV. Set it in jobs that rely on the commit. See journal/any-plan-under-the-write.md.
@@ -191,11 +183,6 @@ public enum Setting {
             "wholeChunks",
             "auto",
             "Whether evenjoin's reader fetches whole column chunks, several at once: auto on object stores, always or off."),
-    DIRECT_TABLE_READS(
-            "directTableReads",
-            "true",
-            "Whether evenjoin's reader also takes Iceberg and Delta tables with renamed or added columns,"
-                    + " with rows deleted by position, or behind Iceberg's own client for an object store."),
     REGROUP_SMALL_FILES(
             "regroupSmallFiles",
             "auto",
@@ -263,6 +250,10 @@ public enum Setting {
     CORES("cores", "0", "How many tasks at once to plan for; 0 asks the cluster."),
     TASK_MEMORY_BYTES(
             "taskMemoryBytes", "0", "The memory that one task may use; 0 is its core's share of the executor's.");
+
+    /** The keys of earlier releases that no longer have any effect. A program may still pass them. */
+    public static final Set<String> REMOVED =
+            Set.of("spark.evenjoin.evenWaves", "spark.evenjoin.mergeStatements", "spark.evenjoin.directTableReads");
 
     private final String key;
     private final String defaultValue;

@@ -40,7 +40,7 @@ final class DeltaInputs extends PlainParquetInputs {
     // With deletion vectors, Delta asks for all of a row's metadata, whether or not anything reads it.
     val metadata = AttributeSet(others ++ ofFile) -- AttributeSet(mark.toSeq ++ position)
     val isKnown = mark.nonEmpty == format.hasTablePath &&
-      (if (mark.isEmpty) metadata.isEmpty else PlainSnapshot.isDirect(scan.session) && metadata.intersect(used).isEmpty)
+      (if (mark.isEmpty) metadata.isEmpty else metadata.intersect(used).isEmpty)
     for {
       snapshot <- if (isKnown) snapshotOf(scan, format, columns) else None
       if snapshot.files.partitions.flatMap(_.files).forall(file => mark.isEmpty || dropsMarkedRows(file))
@@ -66,7 +66,7 @@ final class DeltaInputs extends PlainParquetInputs {
     // Only the footers show where an id is. And the fields inside a mapped column have other names in the files too.
     if (format.columnMappingMode != IdMapping && physical.map(_.dataType.catalogString) == logical.map(_.dataType.catalogString))
       Some(snapshot(columns.zip(physical).map { case (column, field) => column.withName(field.name) }))
-    else Option.when(PlainSnapshot.isDirect(scan.session))(snapshot(columns)).flatMap(_.finding(FieldSearch(physical, (_, _) => true, _.nullable)))
+    else snapshot(columns).finding(FieldSearch(physical, (_, _) => true, _.nullable))
   }
 
   private def dropsMarkedRows(file: FileStatusWithMetadata): Boolean =

@@ -38,7 +38,7 @@ final class DeltaStrategy(spark: SparkSession) extends SparkStrategy {
     case ReturnAnswer(query) =>
       if (Substitution.isMerging) Merges.noteJoinsIn(query)
       Nil
-    case _: MergeIntoCommand if Merges.areTaken && !isSwitchedOff && DeltaPolicy.unsupportedVersion.isEmpty =>
+    case _: MergeIntoCommand if !isSwitchedOff && DeltaPolicy.unsupportedVersion.isEmpty =>
       Seq(EvenJoinDeltaExec(StockPlan.of(spark, plan), isMerge = true))
     case _ => plannedWrite(plan)
   }

@@ -52,7 +52,7 @@ object IcebergSnapshot {
     val withDeletes = tasks.filterNot(_.deletes.isEmpty)
     val needsClient = ofClient.nonEmpty || withDeletes.nonEmpty
     val isPossible = hasPlainColumns(schema) && tasks.forall(isPlain) && ofClient.forall(isObject) &&
-      (!needsClient || PlainSnapshot.isDirect(spark)) && (withDeletes.isEmpty || tasks.distinctBy(_.file.location).size == tasks.size)
+      (withDeletes.isEmpty || tasks.distinctBy(_.file.location).size == tasks.size)
 
     withIds(columns, schema.asStruct).filter(_ => isPossible).flatMap { keys =>
       def pathOf(task: FileScanTask) = {

@@ -29,7 +29,7 @@ final case class MatchesTogetherExec(rowId: Attribute, child: SparkPlan) extends
 
   override protected def doExecute(): RDD[InternalRow] = {
     val rows = child.execute()
-    if (Merges.areTaken && child.collectFirst { case join: TiledJoin => join.keepsKeysWhole }.contains(true)) rows else shuffled(rows)
+    if (child.collectFirst { case join: TiledJoin => join.keepsKeysWhole }.contains(true)) rows else shuffled(rows)
   }
 
   /** The shuffle is not in the plan, because adaptive execution refuses a new plan that has one more. */

@@ -1,8 +1,6 @@
 package io.evenjoin.spark.plan
 
 import io.evenjoin.spark.scan.ScannedFiles
-import io.evenjoin.spark.settings.Setting
-import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.{Expression, InputFileName, Literal, MonotonicallyIncreasingID, Nondeterministic}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
@@ -10,16 +8,14 @@ import org.apache.spark.sql.execution.LogicalRDD
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation
 
 /** Tags the joins of a `MERGE` that are ours if they are large, even without skew. */
-object Merges extends SQLConfHelper {
+object Merges {
   private val OfMerge = TreeNodeTag[Unit]("evenjoin.ofMerge")
-
-  def areTaken: Boolean = Setting.MERGE_STATEMENTS.choice(conf, "true", "false").toBoolean
 
   /**
    * Call it for each query of the statement, before its joins are planned. Nothing of ours could start the statement over,
    * so a join that may come out differently after a loss is left out.
    */
-  def noteJoinsIn(query: LogicalPlan): Unit = if (areTaken) (query +: query.subqueriesAll).foreach(note)
+  def noteJoinsIn(query: LogicalPlan): Unit = (query +: query.subqueriesAll).foreach(note)
 
   private[plan] def isTagged(join: Join): Boolean = join.getTagValue(OfMerge).nonEmpty
 

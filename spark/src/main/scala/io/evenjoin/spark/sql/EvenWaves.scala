@@ -1,6 +1,5 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.ShuffleStatistics
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{CoalescedPartitionSpec, FilterExec, GenerateExec, ProjectExec, SortExec, SparkPlan}
@@ -29,10 +28,8 @@ private[sql] object EvenWaves extends Rule[SparkPlan] {
   private val MaxTimeRatio = 0.95
 
   override def apply(plan: SparkPlan): SparkPlan =
-    if (!plan.isInstanceOf[RowsToWriteExec] || !isOn || !readsOneShuffle(plan) || plan.exists(mayDependOnTasks)) plan
+    if (!plan.isInstanceOf[RowsToWriteExec] || !readsOneShuffle(plan) || plan.exists(mayDependOnTasks)) plan
     else plan.transformUp { case read: AQEShuffleReadExec if read.isCoalescedRead => evened(read) }
-
-  private def isOn: Boolean = Setting.EVEN_WAVES.choice(conf, "true", "false").toBoolean
 
   /** Two shuffles may have to be partitioned alike. */
   private def readsOneShuffle(stage: SparkPlan): Boolean = stage.collectLeaves().count(_.isInstanceOf[ShuffleQueryStageExec]) == 1

@@ -1,7 +1,6 @@
 package io.evenjoin.spark.tableformat
 
 import io.evenjoin.spark.scan.{Footers, SnapshotParquet, StoredNames}
-import io.evenjoin.spark.settings.Setting
 import io.evenjoin.storage.scan.{FieldRenames, Footer, FooterCache, InputFile}
 import java.util.Optional
 import java.util.concurrent.ConcurrentHashMap
@@ -56,7 +55,7 @@ final case class PlainSnapshot(
       footers.inspect[Option[StoredNames]](file, settings, footer => Optional.of(namesIn(footer))).orElse(None)).asScala
     val same = StoredNames(stored, FieldRenames.NONE)
     val others = listed.zip(found).collect { case (file, Some(names)) if names != same => file.getPath -> names }.toMap
-    Option.when(!found.contains(None) && (others.isEmpty || PlainSnapshot.isDirect(spark))) {
+    Option.when(!found.contains(None)) {
       // All Parquet formats compare equal, and Spark would take two scans for one in which a name means different fields.
       copy(format = new SnapshotParquet(stored, others, footers), options = options + ("evenjoin.fields" -> search.keys.json))
     }
@@ -86,9 +85,6 @@ object PlainSnapshot {
   val Position: String = ParquetFileFormat.ROW_INDEX_TEMPORARY_COLUMN_NAME
 
   private val FooterBytes = 16L << 20
-
-  /** Whether the session lets our reader take tables with their own client, with other names or with deleted rows. */
-  def isDirect(spark: SparkSession): Boolean = Setting.DIRECT_TABLE_READS.choice(spark.sessionState.conf, "true", "false").toBoolean
 
   def isReserved(name: String): Boolean = name.equalsIgnoreCase(Position) || name.regionMatches(true, 0, Prefix, 0, Prefix.length)
 }

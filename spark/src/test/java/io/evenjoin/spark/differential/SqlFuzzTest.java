@@ -31,8 +31,6 @@ class SqlFuzzTest {
     private static final int CASES = 22;
     private static final int CASES_OVER_RESULTS = 1;
     private static final Map<String, Object> WAVES_OF_TINY_TASKS = Map.of(
-            Setting.EVEN_WAVES.key(),
-            true,
             "spark.sql.adaptive.coalescePartitions.minPartitionNum",
             2,
             "spark.sql.adaptive.coalescePartitions.minPartitionSize",

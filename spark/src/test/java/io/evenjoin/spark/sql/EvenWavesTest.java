@@ -4,7 +4,6 @@ import static io.evenjoin.spark.sql.TestSessions.tableFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.spark.rows.Expressions;
-import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -42,7 +41,7 @@ class EvenWavesTest {
                 "SELECT /*+ REPARTITION(a, b) */ a, b, text" + FROM
             })
     void theLastStageHasOneTaskForEachCore(String query) {
-        List<List<Row>> files = written(query, /* evenWaves= */ true);
+        List<List<Row>> files = written(query);
 
         assertThat(files).hasSize(CORES);
         assertThat(files.stream()
@@ -51,14 +50,13 @@ class EvenWavesTest {
                         .sorted()
                         .toList())
                 .isEqualTo(sessions.sparksRows(query));
-        assertThat(written(query, /* evenWaves= */ false)).hasSizeGreaterThan(CORES);
     }
 
     @Test
     void theFilesOfASortStayInOrder() {
         String query = "SELECT a, b" + FROM + " ORDER BY hash(a, b) DESC, a, b";
 
-        List<List<Row>> files = written(query, /* evenWaves= */ true);
+        List<List<Row>> files = written(query);
 
         assertThat(files).hasSize(CORES);
         assertThat(files.stream().flatMap(List::stream).toList())
@@ -74,7 +72,7 @@ class EvenWavesTest {
     void valuesThatFollowTheTasksAreThoseOfTheQuery(String form) {
         String query = form.formatted("SELECT a, b, count(*) OVER (PARTITION BY a, b) n" + FROM);
 
-        List<List<Row>> files = written(query, /* evenWaves= */ true);
+        List<List<Row>> files = written(query);
 
         assertThat(files).hasSizeGreaterThan(CORES);
         assertThat(files.stream()
@@ -82,13 +80,12 @@ class EvenWavesTest {
                         .map(Row::toString)
                         .sorted()
                         .toList())
-                .isEqualTo(TestSessions.sorted(session(/* evenWaves= */ true).sql(query)));
+                .isEqualTo(TestSessions.sorted(session().sql(query)));
     }
 
     @Test
     void rebalanceKeepsSparksSizes() {
-        assertThat(written("SELECT /*+ REBALANCE(a, b) */ a, b, text" + FROM, /* evenWaves= */ true))
-                .hasSizeGreaterThan(CORES);
+        assertThat(written("SELECT /*+ REBALANCE(a, b) */ a, b, text" + FROM)).hasSizeGreaterThan(CORES);
     }
 
     @Test
@@ -109,9 +106,8 @@ class EvenWavesTest {
         }
     }
 
-    private static SparkSession session(boolean evenWaves) {
+    private static SparkSession session() {
         SparkSession spark = sessions.newSession();
-        spark.conf().set(Setting.EVEN_WAVES.key(), evenWaves);
         // Spark makes tasks of 4, 4, 4, 4 and 3 partitions.
         spark.conf().set("spark.sql.shuffle.partitions", 5 * CORES - 1);
         spark.conf().set("spark.sql.adaptive.coalescePartitions.minPartitionSize", 1);
@@ -119,8 +115,8 @@ class EvenWavesTest {
     }
 
     /** The rows of each file, in the order of their names. */
-    private static List<List<Row>> written(String query, boolean evenWaves) {
-        SparkSession spark = session(evenWaves);
+    private static List<List<Row>> written(String query) {
+        SparkSession spark = session();
         String table = tableFor(spark, query);
         spark.sql("INSERT INTO " + table + " " + query);
         return Stream.of(spark.table(table).inputFiles())

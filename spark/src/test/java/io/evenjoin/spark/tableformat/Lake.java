@@ -164,8 +164,7 @@ final class Lake implements AutoCloseable {
          * Spark's reader for the nested columns.
          */
         void assertReadDirectly(boolean asPlainParquet, String query) {
-            Map<Setting, String> direct = Map.of(
-                    Setting.DIRECT_TABLE_READS, "true", Setting.WHOLE_CHUNKS, "always", Setting.BATCH_ROWS, "64");
+            Map<Setting, String> direct = Map.of(Setting.WHOLE_CHUNKS, "always", Setting.BATCH_ROWS, "64");
             direct.forEach((setting, value) -> ours.conf().set(setting.key(), value));
             try {
                 assertRead(asPlainParquet, query);

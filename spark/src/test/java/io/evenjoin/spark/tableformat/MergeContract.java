@@ -74,7 +74,6 @@ abstract class MergeContract {
         Dice.check(CASES, 2, dice -> {
             SparkSession session = newSession(dice.oneIn(3) ? "auto" : "always");
             session.conf().set(Setting.MIN_PAIRS.key(), 0);
-            session.conf().set(Setting.MERGE_STATEMENTS.key(), dice.seed() % 3 != 0);
             session.conf().set(Setting.CORES.key(), dice.pick(2, 4, 16));
             session.conf().set("spark.sql.adaptive.enabled", !dice.oneIn(3));
             String clauses = Stream.of(
@@ -106,7 +105,6 @@ abstract class MergeContract {
             Lake.Table table = table("twice" + ways().indexOf(way), way, 2000);
             SparkSession session = newSession("always");
             session.conf().set(Setting.CORES.key(), 64);
-            session.conf().set(Setting.MERGE_STATEMENTS.key(), true);
 
             assertThat(merge(session, table, 2000, "t.id + s.id * (1998 - s.id) = 4", UPSERT))
                     .isPresent();
@@ -134,7 +132,6 @@ abstract class MergeContract {
         for (String way : ways()) {
             Lake.Table table = table("even" + ways().indexOf(way), way, 1000);
             SparkSession session = newSession("auto");
-            session.conf().set(Setting.MERGE_STATEMENTS.key(), true);
             session.sparkContext().listenerBus().waitUntilEmpty();
             plans.clear();
 
