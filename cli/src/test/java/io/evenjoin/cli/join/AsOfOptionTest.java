@@ -135,6 +135,21 @@ class AsOfOptionTest {
         assertThat(blind.out()).contains("every pair of equal keys, about %,d".formatted(pairs));
     }
 
+    @Test
+    void theSummarySaysHowManyPairsAConditionWasTestedOn() throws Exception {
+        String table = "SELECT 1 k, i t FROM range(11000) t(i)";
+        Workspace work = new Workspace(folder).tables(table, table);
+        assertThat(work.join("--on=k", "--where=left.t + right.t = 5")
+                        .succeeded()
+                        .get("warnings")
+                        .toString())
+                .contains("every pair of equal keys", "121,000,000");
+        assertThat(work.join("--on=k", "--where=left.t = right.t OR left.t = -right.t", "--overwrite")
+                        .succeeded()
+                        .get("warnings"))
+                .isEmpty();
+    }
+
     private static Run explain(Workspace work, String option) {
         return Run.of("explain", work.path("left"), work.path("right"), "--on=k", "--master=local[3]", option);
     }

@@ -8,11 +8,11 @@ import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.RowPairs;
+import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -92,11 +92,12 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
                 tested += candidates.count();
                 return filter.retain(candidates);
             };
-            OutputBatches outputs = BatchJoin.pairs(
-                    spec.allPairs(spec.band().bounds()),
+            OutputBatches outputs = BatchJoin.listed(
+                    spec.allPairs(spec.band().bounds())
+                            .with(new Band(spec.band().bounds())
+                                    .withAlternatives(spec.band().alternatives(), 1)),
                     counting,
-                    sample.map(RowSample::batch),
-                    Both.of(side -> new BitSet()));
+                    sample.map(RowSample::batch));
             for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
                 add((RowPairs) output);
             }

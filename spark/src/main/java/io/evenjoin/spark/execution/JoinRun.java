@@ -375,6 +375,9 @@ public final class JoinRun implements AutoCloseable {
     private JoinReport report(SparkStages<?> stages) {
         JoinReport report = report(stages, workers.history(), 0);
         report.loadWarning().ifPresent(LoggerFactory.getLogger(JoinRun.class)::warn);
+        report.everyPairWarning()
+                .filter(any -> operands.testsEveryPair())
+                .ifPresent(LoggerFactory.getLogger(JoinRun.class)::warn);
         metrics.joinEnded(report);
         return report;
     }

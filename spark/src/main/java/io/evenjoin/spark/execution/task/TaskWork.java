@@ -39,7 +39,6 @@ import io.evenjoin.spark.stage.TaskReports;
 import io.evenjoin.spark.stage.TaskSettings;
 import java.io.Serializable;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -105,10 +104,11 @@ public record TaskWork(
                 spec, fetch, new LargeFrames(spec.tuning(), context, () -> {}).charging(frames), resources);
         bucketCache.count(fetch, context);
         if (source.reduces()) {
-            SemiJoinReduction reduced = new SemiJoinReduction(spec, operands.filter(), buffers, resources);
+            SemiJoinReduction reduced =
+                    new SemiJoinReduction(spec, operands.filter(), buffers, source.horizon(), resources);
             return List.of(
-                    new Rows(Side.LEFT, Collections.emptyIterator(), reduced.dropped(Side.LEFT)),
-                    new Rows(Side.RIGHT, reduced, reduced.dropped(Side.RIGHT)));
+                    new Rows(Side.LEFT, reduced.kept(Side.LEFT), reduced.dropped(Side.LEFT)),
+                    new Rows(Side.RIGHT, reduced.kept(Side.RIGHT), reduced.dropped(Side.RIGHT)));
         }
         return List.of(
                 new Rows(Side.LEFT, buffers.left().batches()),
