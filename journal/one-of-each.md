@@ -28,7 +28,8 @@ outlive the run. An owner would have needed a method for each. A `Shuffle` is re
 **One rule for the winner.** We expected the ledger to replace `UnitLedger`, `TaskResults` and the mappers' accumulator. It does not. They are three ways in which a result arrives, and
 `UnitLedger` also decides races between an attempt and its copies. The ledger takes what they deliver, and is the one place that the commit and the record read.
 
-**One class for a split.** The two scans share their tally and its checks. `TestedRows` and `StreamedSplit` still decide about the rows, each in its own way.
+**One class for a split.** `SplitJoin` is an interface instead. `SplitScan` has what the two scans share: the sink, the tally and its checks. What remains of `TestedRows` and `StreamedSplit`
+is how each decides about a row, by a filter or by a table.
 
 ## What it cost and gained
 

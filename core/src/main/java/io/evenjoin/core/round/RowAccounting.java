@@ -15,7 +15,7 @@ import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.shuffle.Wave;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.core.stream.StreamedRows;
+import io.evenjoin.core.stream.SplitTally;
 import io.evenjoin.core.stream.UnpairedTableRows;
 import io.evenjoin.core.task.WorkUnit;
 import java.math.BigInteger;
@@ -152,17 +152,17 @@ public final class RowAccounting {
      * Counts what the mappers of a streamed join have done besides routing. Each of their workers has
      * also read the whole table. Call it once the first round has begun.
      */
-    public void streamed(Side side, Volume table, Collection<StreamedRows> byMapper, List<Padded> written) {
+    public void streamed(Side side, Volume table, Collection<SplitTally> byMapper, List<Padded> written) {
         Both<Long> read = Both.of(each ->
-                each == side ? byMapper.stream().mapToLong(StreamedRows::read).sum() : (long) table.rows());
+                each == side ? byMapper.stream().mapToLong(SplitTally::read).sum() : (long) table.rows());
         for (Side each : Side.values()) {
             long routed =
                     byMapper.stream().mapToLong(rows -> rows.routed().on(each)).sum();
             require(routed - rounds.get(0).rowsRead(each), each + " rows with many partners were not routed");
             unroutedRows[each.ordinal()] = read.on(each) - routed;
         }
-        long paired = byMapper.stream().mapToLong(StreamedRows::pairs).sum();
-        long unpaired = byMapper.stream().mapToLong(StreamedRows::unpaired).sum();
+        long paired = byMapper.stream().mapToLong(SplitTally::pairs).sum();
+        long unpaired = byMapper.stream().mapToLong(SplitTally::unpaired).sum();
         output = output.plus(RowCounts.ofJoin(0, 0, 0, 0, paired, unpaired, PackedRowCounts.NONE));
         wrote(paired + unpaired, written);
         List<ShuffleCounts.MapperInput> mappers = rounds.get(0).mapperLoads();

@@ -20,10 +20,10 @@ import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.stream.LoadedSplit;
 import io.evenjoin.core.stream.PartnerCounts;
 import io.evenjoin.core.stream.SharedTable;
+import io.evenjoin.core.stream.SplitTally;
 import io.evenjoin.core.stream.StreamJoin;
 import io.evenjoin.core.stream.StreamLoads;
 import io.evenjoin.core.stream.StreamPlan;
-import io.evenjoin.core.stream.StreamedRows;
 import io.evenjoin.core.stream.TableBuilder;
 import io.evenjoin.core.stream.TableGatherer;
 import io.evenjoin.core.stream.UnpairedTableRows;
@@ -50,7 +50,7 @@ final class StreamingCluster implements TableBuilder.Helper {
     private final List<List<Row>> builtFiles;
     private final List<List<Row>> streamedFiles;
     private final List<LoadedSplit> found;
-    private final Map<Integer, StreamedRows> counts = new TreeMap<>();
+    private final Map<Integer, SplitTally> counts = new TreeMap<>();
     private final RoaringBitmap matches = new RoaringBitmap();
     private TableBuilder builder;
 
@@ -143,7 +143,7 @@ final class StreamingCluster implements TableBuilder.Helper {
                 .forEachRemaining(batch -> routed.append(join.join(selected(join, batch), sink)));
         RoaringBitmap matched = join.tableMatches();
         matches.or(matched);
-        StreamedRows rows = new StreamedRows(
+        SplitTally rows = new SplitTally(
                 mapper,
                 streamedFiles.get(mapper).size(),
                 Both.of(side -> (long) (side == plan.built() ? 0 : routed.rows())),
@@ -161,7 +161,7 @@ final class StreamingCluster implements TableBuilder.Helper {
         SharedTable table = anyBuilder().whole(found, this);
         RoaringBitmap routed = table.routedRows(mapper - streamedFiles.size(), found.size());
         matches.or(UnpairedTableRows.matchesForRouted(spec.type().unpaired(plan.built()), routed));
-        counts.put(mapper, StreamedRows.ofTable(mapper, plan.built(), routed.getCardinality()));
+        counts.put(mapper, SplitTally.ofTable(mapper, plan.built(), routed.getCardinality()));
         return MemoryCluster.input(plan.built(), new TableGatherer(table).batches(routed));
     }
 

@@ -13,7 +13,6 @@ import io.evenjoin.core.report.DiskForecast;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
-import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.round.LazyStages;
 import io.evenjoin.core.round.Rounds;
@@ -200,12 +199,12 @@ public final class JoinRun implements AutoCloseable {
                 ProjectedOutput.before(sinks, projection, 0, spec.tuning().batchRows());
         MapperOutput<Projected<R>> ofMappers =
                 new MapperOutput<>(spark, unnumbered, runner.clock(), resumption.earlierSplits(), ledger);
-        CopyPolicy copying = projection.before(sinks.copyPolicy());
+
         RoutedInput input = resumption
                 .earlier()
                 .map(earlier -> plans.of(earlier, profile))
                 .orElseGet(() -> Optional.of(plans.best(profile)).filter(best -> suitsTheDisks(best, profile)))
-                .flatMap(first -> open(first, profile, ofMappers, copying))
+                .flatMap(first -> open(first, profile, ofMappers))
                 .orElseGet(() -> {
                     WrittenSplits.requireSame(!resumption.hasEarlierWork(), "workers");
                     return openWithoutTable(profile, ofMappers);
@@ -303,12 +302,11 @@ public final class JoinRun implements AutoCloseable {
     }
 
     /** Takes this plan, and runs its stages before the routing. Returns nothing if it streams, and must give that up. */
-    private Optional<RoutedInput> open(
-            JoinPlan chosen, Profile profile, MapperOutput<?> ofMappers, CopyPolicy copying) {
+    private Optional<RoutedInput> open(JoinPlan chosen, Profile profile, MapperOutput<?> ofMappers) {
         plan = chosen;
         JoinSpec withIds = inputs.withDictionaries();
         if (chosen instanceof JoinPlan.Streamed streamed) {
-            return StreamedJoin.open(runner, withIds, operands, inputs.inputs(), streamed, ofMappers, copying);
+            return StreamedJoin.open(runner, withIds, operands, inputs.inputs(), streamed, ofMappers);
         }
         if (chosen instanceof JoinPlan.Tested tested) {
             return Optional.of(
@@ -319,8 +317,7 @@ public final class JoinRun implements AutoCloseable {
     }
 
     private RoutedInput openWithoutTable(Profile profile, MapperOutput<?> ofMappers) {
-        return open(plans.withoutTable(profile), profile, ofMappers, CopyPolicy.NEVER)
-                .orElseThrow();
+        return open(plans.withoutTable(profile), profile, ofMappers).orElseThrow();
     }
 
     private RoutedTables tablesOf(RoutedInput input) {

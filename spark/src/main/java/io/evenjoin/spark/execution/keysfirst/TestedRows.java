@@ -2,6 +2,7 @@ package io.evenjoin.spark.execution.keysfirst;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchSource;
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Gatherer;
 import io.evenjoin.core.batch.RowSelector;
 import io.evenjoin.core.batch.Side;
@@ -11,11 +12,14 @@ import io.evenjoin.core.filter.KeysFirstPlan;
 import io.evenjoin.core.filter.PartnerTest;
 import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.key.Key;
+import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.StoredPairs;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.stream.SplitTally;
 import io.evenjoin.spark.execution.ledger.MapperOutput;
 import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.split.KeySelector;
+import io.evenjoin.spark.execution.split.SplitJoin;
 import io.evenjoin.spark.execution.split.StoredScan;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.SideLayout;
@@ -27,7 +31,7 @@ import java.util.function.ToIntBiFunction;
 import org.apache.spark.TaskContext;
 
 /** One split in a task, of which either the rows that may have a partner can be read, or all the others. */
-final class TestedRows {
+final class TestedRows implements SplitJoin {
     private final JoinSpec spec;
     private final KeysFirstPlan plan;
     private final Side side;
@@ -50,11 +54,11 @@ final class TestedRows {
         keyed = new KeyedRows(plan.cellBits());
     }
 
-    /** @param bytes see {@link StoredScan} */
-    Iterator<Batch> kept(MapperOutput<?> output, double bytes, TaskContext context) {
-        if (plan.tested().on(side) && UnroutedRows.arePaddedByMappers(spec, side)) {
-            MapperOutput<?>.Attempt padding = output.open(spec, side, context);
-            Iterator<Batch> routed = new StoredScan(source, output.copyPolicy(), bytes)
+    @Override
+    public Iterator<Batch> toRoute(
+            MapperOutput<?>.Attempt padding, CopyPolicy copying, double bytes, TaskContext context) {
+        if (pads()) {
+            Iterator<Batch> routed = new StoredScan(source, copying, bytes)
                     .toRoute(
                             side,
                             layout,
@@ -63,10 +67,7 @@ final class TestedRows {
                             part -> Iterators.map(
                                     InputScan.withComputed(part.all(), layout, spec.tuning(), context),
                                     batch -> padOthers(batch, padding)));
-            return Iterators.thenRun(routed, () -> {
-                test.end();
-                padding.finish();
-            });
+            return Iterators.thenRun(routed, test::end);
         }
         if (plan.tested().on(side)) {
             return complete(source.select(new Selector(test::selectKept, ranges())), context);
@@ -85,20 +86,19 @@ final class TestedRows {
                 () -> test.requireKeptChecksum(keptChecksum));
     }
 
-    Side side() {
+    @Override
+    public Side side() {
         return side;
     }
 
-    long keptChecksum() {
-        return test.keptChecksum();
+    @Override
+    public SplitTally end(int mapper) {
+        Both<Long> routed = Both.of(each -> each == side ? seen - leftOut : 0);
+        return new SplitTally(mapper, seen, routed, 0, pads() ? leftOut : 0, test.keptChecksum());
     }
 
-    long seen() {
-        return seen;
-    }
-
-    long leftOut() {
-        return leftOut;
+    private boolean pads() {
+        return plan.tested().on(side) && UnroutedRows.arePaddedByMappers(spec, side);
     }
 
     /** Returns the rows that may have a partner. */

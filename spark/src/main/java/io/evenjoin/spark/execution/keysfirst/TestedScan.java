@@ -9,7 +9,6 @@ import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.round.RowAccounting;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.core.stream.StreamedRows;
 import io.evenjoin.core.task.Split;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.ledger.MapperOutput;
@@ -19,19 +18,16 @@ import io.evenjoin.spark.execution.side.JoinInput;
 import io.evenjoin.spark.execution.side.JoinInput.Coverage;
 import io.evenjoin.spark.execution.side.Rows;
 import io.evenjoin.spark.execution.side.ScanSplit;
-import io.evenjoin.spark.execution.split.SplitJoin;
 import io.evenjoin.spark.execution.split.SplitScan;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.shuffle.Shuffle;
 import io.evenjoin.spark.stage.DependentRdd;
-import io.evenjoin.spark.stage.MappedRdd;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 
@@ -79,9 +75,8 @@ final class TestedScan implements RoutedInput {
                     return new TestedRows(
                             spec, plan, side, layouts.on(side), rows, source.testFor(side, task, context));
                 });
-        splits = new SplitScan(
-                whole, joins(tested, mappersPad, output, whole.scanned()), output, splitIds(inputs, spec));
-        kept = splits.toRoute();
+        splits = new SplitScan(whole, tested, output, splitIds(inputs, spec));
+        kept = splits.toRoute(spec, output.copyPolicy());
         rejected = rejected(tested, keptChecksums);
     }
 
@@ -98,23 +93,6 @@ final class TestedScan implements RoutedInput {
     @Override
     public Optional<RDD<Rows>> leftOut() {
         return Optional.of(rejected);
-    }
-
-    private static RDD<SplitJoin> joins(
-            RDD<TestedRows> tested, Both<Boolean> mappersPad, MapperOutput<?> output, List<Volume> sizes) {
-        double[] bytes = sizes.stream().mapToDouble(Volume::bytes).toArray();
-        return new MappedRdd<>(tested, (own, context) -> {
-            TestedRows rows = own.next();
-            Supplier<StreamedRows> tally = () -> new StreamedRows(
-                    context.partitionId(),
-                    rows.seen(),
-                    Both.of(side -> side == rows.side() ? rows.seen() - rows.leftOut() : 0),
-                    0,
-                    mappersPad.on(rows.side()) ? rows.leftOut() : 0,
-                    rows.keptChecksum());
-            return List.of(new SplitJoin(rows.side(), rows.kept(output, bytes[context.partitionId()], context), tally))
-                    .iterator();
-        });
     }
 
     private static RDD<Rows> rejected(RDD<TestedRows> tested, long[] keptChecksums) {
@@ -162,7 +140,7 @@ final class TestedScan implements RoutedInput {
         for (SplitScan.Counted counted : splits.reconcile()) {
             int task = counted.tally().mapper();
             long routed = counted.tally().routed().on(counted.side());
-            keptChecksums[task] = counted.tally().tableMatches();
+            keptChecksums[task] = counted.tally().digest();
             Split split = new ScanSplit(
                     tested.partitions()[task], sizes.get(task), ExecutorState.preferredHosts(tested, task));
             unrouted.add(new UnroutedRows(

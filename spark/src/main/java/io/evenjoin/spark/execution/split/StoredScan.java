@@ -31,7 +31,7 @@ import org.apache.spark.TaskContext;
  *
  * @param bytes the split's size as batches before any filter, which a task cannot measure if it does not decode it
  */
-public record StoredScan(BatchSource source, CopyPolicy policy, double bytes) implements BatchSource {
+public record StoredScan(BatchSource source, CopyPolicy policy, double bytes) {
     /** What a mapper does with rows that it need not decode. */
     public interface Straight {
         /**
@@ -40,11 +40,6 @@ public record StoredScan(BatchSource source, CopyPolicy policy, double bytes) im
          * @param slice has the layout's computed columns
          */
         Optional<BitSet> emit(StoredRows slice, double rowBytes);
-    }
-
-    @Override
-    public Iterator<Batch> all() {
-        return source.all();
     }
 
     /**

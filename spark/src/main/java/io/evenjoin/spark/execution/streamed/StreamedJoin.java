@@ -3,7 +3,6 @@ package io.evenjoin.spark.execution.streamed;
 import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.result.CopyPolicy;
@@ -23,10 +22,8 @@ import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.side.JoinInput;
 import io.evenjoin.spark.execution.side.JoinInput.Coverage;
 import io.evenjoin.spark.execution.split.SplitScan;
-import io.evenjoin.spark.execution.split.StoredScan;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
-import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.Scheduler;
 import io.evenjoin.spark.stage.StageRunner;
 import java.util.ArrayList;
@@ -81,8 +78,7 @@ public final class StreamedJoin implements RoutedInput {
             Operands operands,
             Both<JoinInput> inputs,
             JoinPlan.Streamed choice,
-            MapperOutput<?> output,
-            CopyPolicy ofSinks) {
+            MapperOutput<?> output) {
         spark = runner.spark();
         this.output = output;
         this.runner = runner;
@@ -92,6 +88,7 @@ public final class StreamedJoin implements RoutedInput {
         this.choice = choice;
         streamed = choice.stream().streamed();
         int fewestSplits = choice.workers() == 1 ? 1 : StreamLoads.MIN_SPLITS_PER_WORKER * choice.workers();
+        CopyPolicy ofSinks = output.copyPolicy();
         boolean mayPay = ofSinks.mode() == CopyPolicy.Mode.ALWAYS
                 || CopyPolicy.areEnough(choice.stream().keptShare(spec.type()), 1);
         copying = mayPay ? ofSinks : CopyPolicy.NEVER;
@@ -123,9 +120,8 @@ public final class StreamedJoin implements RoutedInput {
             Operands operands,
             Both<JoinInput> inputs,
             JoinPlan.Streamed plan,
-            MapperOutput<?> output,
-            CopyPolicy ofSinks) {
-        StreamedJoin join = new StreamedJoin(runner, spec, operands, inputs, plan, output, ofSinks);
+            MapperOutput<?> output) {
+        StreamedJoin join = new StreamedJoin(runner, spec, operands, inputs, plan, output);
         boolean isBuilt = false;
         try {
             isBuilt = join.build();
@@ -164,7 +160,7 @@ public final class StreamedJoin implements RoutedInput {
         costs.addAll(ofSplits.get());
         costs.addAll(StageRunner.equalCosts(tableMappers()));
         splits = splitScan();
-        toRoute = splits.toRoute();
+        toRoute = splits.toRoute(spec, copying);
         return true;
     }
 
@@ -194,11 +190,7 @@ public final class StreamedJoin implements RoutedInput {
         List<Long> ids = inputs.on(streamed).splitIds(scanSpec.tuning());
         return new SplitScan(
                 all,
-                scan.splits(
-                        spark,
-                        copying.allows(streamed) ? copyable(sources, copying, all.scanned()) : sources,
-                        tableMappers(),
-                        output),
+                scan.splits(spark, sources, tableMappers()),
                 output,
                 IntStream.range(0, ids.size()).boxed().collect(Collectors.toMap(task -> task, ids::get)));
     }
@@ -246,15 +238,6 @@ public final class StreamedJoin implements RoutedInput {
     /** How many mappers share the table's routed rows. */
     private int tableMappers() {
         return Math.min(spec.tuning().cores(), scan.found().size());
-    }
-
-    private static RDD<BatchSource> copyable(RDD<BatchSource> splits, CopyPolicy policy, List<Volume> sizes) {
-        double[] bytes = sizes.stream().mapToDouble(Volume::bytes).toArray();
-        return new MappedRdd<>(
-                splits,
-                (source, context) -> List.<BatchSource>of(
-                                new StoredScan(source.next(), policy, bytes[context.partitionId()]))
-                        .iterator());
     }
 
     private List<PartnerCounts> countPartners(StreamLoads.Columns read) {

@@ -5,19 +5,18 @@ import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
+import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.stream.LoadedSplit;
 import io.evenjoin.core.stream.PartnerCounts;
 import io.evenjoin.core.stream.SharedTable;
-import io.evenjoin.core.stream.StreamPlan;
-import io.evenjoin.core.stream.StreamedRows;
+import io.evenjoin.core.stream.SplitTally;
 import io.evenjoin.core.stream.TableGatherer;
 import io.evenjoin.core.stream.UnpairedTableRows;
 import io.evenjoin.spark.execution.ledger.MapperOutput;
 import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.side.Rows;
 import io.evenjoin.spark.execution.split.SplitJoin;
-import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.stage.DependentRdd;
@@ -51,7 +50,7 @@ record StreamedScan(
     }
 
     /** Returns the mappers: first one for each streamed split, and then some that route equal shares of the table. */
-    RDD<SplitJoin> splits(SparkContext spark, RDD<BatchSource> splits, int shares, MapperOutput<?> output) {
+    RDD<SplitJoin> splits(SparkContext spark, RDD<BatchSource> splits, int shares) {
         RDD<Integer> numbers = new ListRdd<>(
                 spark,
                 tables.shuffles(),
@@ -60,23 +59,14 @@ record StreamedScan(
                 spark,
                 new Both<>(
                         new DependentRdd<>(
-                                splits, tables.shuffles(), (split, source, context) -> join(source, output, context)),
+                                splits,
+                                tables.shuffles(),
+                                (split, source, context) -> new StreamedSplit(
+                                        spec, tables.plan(), operands, tables.whole(found, context), source, matches)),
                         new MappedRdd<>(
                                 numbers,
                                 (share, context) -> List.of(share(share.next(), shares, context))
                                         .iterator())));
-    }
-
-    private SplitJoin join(BatchSource source, MapperOutput<?> output, TaskContext context) {
-        StreamPlan plan = tables.plan();
-        StreamedSplit split = new StreamedSplit(spec, plan, operands, tables.whole(found, context));
-        MapperOutput<?>.Attempt sink = output.open(spec, plan.streamed(), context);
-        Iterator<Batch> toRoute = Iterators.thenRun(split.join(source, sink::accept, context), sink::finish);
-        return new SplitJoin(plan.streamed(), toRoute, () -> {
-            RoaringBitmap matched = split.tableMatches();
-            matches.add(matched);
-            return split.counts(context.partitionId(), matched.getLongCardinality());
-        });
     }
 
     private SplitJoin share(int share, int shares, TaskContext context) {
@@ -84,10 +74,21 @@ record StreamedScan(
         SharedTable table = tables.whole(found, context);
         RoaringBitmap routed = table.routedRows(share, shares);
         matches.add(UnpairedTableRows.matchesForRouted(spec.type().unpaired(built), routed));
-        return new SplitJoin(
-                built,
-                new TableGatherer(table).batches(routed),
-                () -> StreamedRows.ofTable(context.partitionId(), built, routed.getLongCardinality()));
+        return new TableShare(built, table, routed);
+    }
+
+    /** Some of the table's rows with many partners, all of which are routed. */
+    private record TableShare(Side side, SharedTable table, RoaringBitmap rows) implements SplitJoin {
+        @Override
+        public Iterator<Batch> toRoute(
+                MapperOutput<?>.Attempt sink, CopyPolicy copying, double bytes, TaskContext context) {
+            return new TableGatherer(table).batches(rows);
+        }
+
+        @Override
+        public SplitTally end(int mapper) {
+            return SplitTally.ofTable(mapper, side, rows.getLongCardinality());
+        }
     }
 
     /** Returns tasks that each emit some unpaired rows of the table, and have the number of their split as a value. */

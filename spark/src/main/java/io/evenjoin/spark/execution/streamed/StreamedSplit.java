@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.RowSelector;
+import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.StoredRows;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.key.Key;
@@ -11,12 +12,14 @@ import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.stream.SharedTable;
+import io.evenjoin.core.stream.SplitTally;
 import io.evenjoin.core.stream.StoredJoin;
 import io.evenjoin.core.stream.StreamJoin;
 import io.evenjoin.core.stream.StreamPlan;
-import io.evenjoin.core.stream.StreamedRows;
+import io.evenjoin.spark.execution.ledger.MapperOutput;
 import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.execution.split.KeySelector;
+import io.evenjoin.spark.execution.split.SplitJoin;
 import io.evenjoin.spark.execution.split.StoredScan;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.Operands;
@@ -32,13 +35,15 @@ import org.apache.spark.TaskContext;
 import org.roaringbitmap.RoaringBitmap;
 
 /** One split of a streamed join's large side, in its map task. Its rows are joined as those to route are asked for. */
-final class StreamedSplit {
+final class StreamedSplit implements SplitJoin {
     private final JoinSpec spec;
     private final StreamPlan plan;
     private final SideLayout layout;
     private final SharedTable table;
+    private final BatchSource source;
     private final Operands operands;
     private final PairFilter filter;
+    private final MatchUnion matches;
 
     /** Joins the rows that are decoded. */
     private final StreamJoin join;
@@ -51,7 +56,15 @@ final class StreamedSplit {
     private long readRows;
     private long routedRows;
 
-    StreamedSplit(JoinSpec spec, StreamPlan plan, Operands operands, SharedTable table) {
+    StreamedSplit(
+            JoinSpec spec,
+            StreamPlan plan,
+            Operands operands,
+            SharedTable table,
+            BatchSource source,
+            MatchUnion matches) {
+        this.source = source;
+        this.matches = matches;
         this.spec = spec;
         this.plan = plan;
         this.table = table;
@@ -61,21 +74,29 @@ final class StreamedSplit {
         join = new StreamJoin(spec, filter, table);
     }
 
-    /** Returns the rows to route. */
-    Iterator<Batch> join(BatchSource source, Consumer<OutputBatch> output, TaskContext context) {
-        if (!(source instanceof StoredScan scan)) {
+    @Override
+    public Side side() {
+        return plan.streamed();
+    }
+
+    @Override
+    public Iterator<Batch> toRoute(
+            MapperOutput<?>.Attempt sink, CopyPolicy copying, double bytes, TaskContext context) {
+        Consumer<OutputBatch> output = sink::accept;
+        if (!copying.allows(plan.streamed())) {
             return joinDecoded(source, output, context);
         }
         TaskMemory further = TaskMemory.reserve(context, 0);
-        return scan.toRoute(
-                plan.streamed(),
-                layout,
-                spec.tuning(),
-                (slice, rowBytes) -> {
-                    further.growTo(StoredJoin.furtherBytes(slice.rows(), spec.tuning()));
-                    return joinStored(slice, scan.policy().mode(), rowBytes, output);
-                },
-                part -> joinDecoded(part, output, context));
+        return new StoredScan(source, copying, bytes)
+                .toRoute(
+                        plan.streamed(),
+                        layout,
+                        spec.tuning(),
+                        (slice, rowBytes) -> {
+                            further.growTo(StoredJoin.furtherBytes(slice.rows(), spec.tuning()));
+                            return joinStored(slice, copying.mode(), rowBytes, output);
+                        },
+                        part -> joinDecoded(part, output, context));
     }
 
     /** See {@link StoredScan.Straight}. */
@@ -93,8 +114,8 @@ final class StreamedSplit {
         return Optional.of(stored.routedRows());
     }
 
-    private Iterator<Batch> joinDecoded(BatchSource source, Consumer<OutputBatch> output, TaskContext context) {
-        Iterator<Batch> scanned = plan.selects(spec.type()) ? source.select(selector()) : source.all();
+    private Iterator<Batch> joinDecoded(BatchSource part, Consumer<OutputBatch> output, TaskContext context) {
+        Iterator<Batch> scanned = plan.selects(spec.type()) ? part.select(selector()) : part.all();
         return Iterators.flatMap(InputScan.withComputed(scanned, layout, spec.tuning(), context), batch -> {
             Batch routed = join.join(batch, output);
             readRows += batch.rows();
@@ -105,18 +126,17 @@ final class StreamedSplit {
         });
     }
 
-    RoaringBitmap tableMatches() {
-        return RoaringBitmap.or(join.tableMatches(), storedMatches);
-    }
-
-    StreamedRows counts(int mapper, long tableMatches) {
-        return new StreamedRows(
+    @Override
+    public SplitTally end(int mapper) {
+        RoaringBitmap matched = RoaringBitmap.or(join.tableMatches(), storedMatches);
+        matches.add(matched);
+        return new SplitTally(
                 mapper,
                 readRows,
                 Both.of(side -> side == plan.built() ? 0 : routedRows),
                 join.pairs() + storedPairs,
                 join.unpaired() + storedUnpaired,
-                tableMatches);
+                matched.getLongCardinality());
     }
 
     private RowSelector selector() {
