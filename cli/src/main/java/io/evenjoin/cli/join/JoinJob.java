@@ -146,13 +146,19 @@ public final class JoinJob {
 
     private JoinSummary run(JoinProgress progress, AtomicReference<StagedJoin> staged) {
         source.validation().accept(progress);
-        Committed committed = write().run(source.planner(), monitor, progress, staged);
+        AtomicReference<PlannedJoin> last = new AtomicReference<>();
+        Supplier<PlannedJoin> planner = () -> {
+            last.set(source.planner().get());
+            return last.get();
+        };
+        Committed committed = write().run(planner, monitor, progress, staged);
         return new JoinSummary(
                 committed,
                 request.out(),
                 Optional.of(request.out())
                         .filter(out -> out.startsWith("hdfs:"))
                         .flatMap(out -> ErasureCoding.warningFor(
-                                new Path(out), source.spark().sessionState().newHadoopConf())));
+                                new Path(out), source.spark().sessionState().newHadoopConf())),
+                last.get() != null && last.get().projected().operator().testsEveryPair());
     }
 }

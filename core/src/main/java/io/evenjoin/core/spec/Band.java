@@ -21,8 +21,19 @@ import java.util.List;
  * @param asOf whether a left row pairs only with its nearest partner: of all that pass the condition, the one whose
  *     value in the first bound is closest to its own
  * @param ties which of several equally near partners that is
+ * @param alternatives none, or further windows of one or two bounds, within at least one of which every pair lies that
+ *     passes the filter: the branches of an {@code OR}, or the other edge of a box. Only the kernel uses them. Their
+ *     columns may be null, which puts a row in no pair of that window.
+ * @param keptShare about which part of the pairs lies within an alternative, or 1 if that is not known
  */
-public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, Rejects rejects) implements Serializable {
+public record Band(
+        List<Bound> bounds,
+        boolean asOf,
+        TieOrder ties,
+        Rejects rejects,
+        List<List<Bound>> alternatives,
+        double keptShare)
+        implements Serializable {
     public static final Band NONE = new Band(List.of());
 
     /** Which pairs within the band the join's filter can reject. */
@@ -44,14 +55,18 @@ public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, Rejects reje
         }
     }
 
+    public Band(List<Bound> bounds, boolean asOf, TieOrder ties, Rejects rejects) {
+        this(bounds, asOf, ties, rejects, List.of(), 1);
+    }
+
     /** A band in which a row pairs with all its partners. */
     public Band(List<Bound> bounds) {
         this(bounds, false, new TieOrder(List.of()), Rejects.ANY);
     }
 
     /**
-     * One inequality: the lesser side's column is at most the other's, or below it if strict. Both are longs that are
-     * never null.
+     * One inequality: the lesser side's column is at most the other's, or below it if strict. Both are longs. In the band
+     * itself they are never null.
      */
     public record Bound(Side lesser, Both<Integer> columns, boolean strict) implements Serializable {
         public long[] values(Side side, Batch batch) {
@@ -71,6 +86,15 @@ public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, Rejects reje
 
     public static boolean isShared(long rank) {
         return (rank & 1) != 0;
+    }
+
+    public Band withAlternatives(List<List<Bound>> windows, double share) {
+        return new Band(bounds, asOf, ties, rejects, windows, share);
+    }
+
+    /** Whether anything keeps the kernel from testing every pair of a key. */
+    public boolean narrows() {
+        return exists() || !alternatives.isEmpty();
     }
 
     public boolean exists() {

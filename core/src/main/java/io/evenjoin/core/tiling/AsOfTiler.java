@@ -4,6 +4,7 @@ import static io.evenjoin.core.batch.Side.LEFT;
 import static io.evenjoin.core.batch.Side.RIGHT;
 
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.plan.Grid;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.HotKey;
@@ -14,6 +15,7 @@ import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskLimits;
+import io.evenjoin.core.task.TileShare;
 import io.evenjoin.core.task.WorkUnit;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -37,7 +39,10 @@ import java.util.stream.LongStream;
  * </pre>
  *
  * The blocks' least and greatest values are those of real rows, so this is exact. Under most filters, or if two keys
- * share the route, no row is known to match, and no block is too early. If a tile then needs too many right rows, they
+ * share the route, no row is known to match, and no block is too early.
+ *
+ * <p>Under a filter, a tile then first gets only the nearest blocks, and a {@link WorkUnit.Horizon}. The few left rows that
+ * find no partner there come again in a later round, with all the blocks. If a tile needs too many right rows, they
  * are cut into parts for a {@link io.evenjoin.core.join.SemiJoinReduction}, and the next round has the same tiles with
  * what is left of them.
  */
@@ -48,6 +53,9 @@ final class AsOfTiler {
      */
     private static final double MAX_KEPT_BY_HALF = 0.75;
 
+    /** Before its first left row, a tile has at least the smallest task's rows divided by this: by default, 1,024. */
+    private static final int MARGINS_PER_SMALLEST_TASK = 4;
+
     private final JoinSpec spec;
     private final Band band;
     private final TaskLimits limits;
@@ -55,11 +63,14 @@ final class AsOfTiler {
     private final KeyCount key;
     private final boolean knowsMatches;
     private final boolean isReduced;
-    private final List<Both<List<ShuffleBlock>>> tiles = new ArrayList<>();
+    private final boolean triesNearest;
+    private final double mostCandidates;
+    private final List<NearestBlocks> tiles = new ArrayList<>();
     private long rowsAffordable;
     private boolean tooCoarse;
 
-    AsOfTiler(JoinSpec spec, TaskLimits limits, ShuffleCounts counts, KeyCount key) {
+    /** @param isFar whether to give the tiles all the blocks that they may need, and not only the nearest */
+    AsOfTiler(JoinSpec spec, TaskLimits limits, ShuffleCounts counts, KeyCount key, boolean isFar) {
         this.spec = spec;
         this.limits = limits;
         this.counts = counts;
@@ -67,6 +78,13 @@ final class AsOfTiler {
         band = spec.band();
         knowsMatches = (!spec.filtered() || band.rejects() != Band.Rejects.ANY) && counts.isOneKey(key.hash());
         isReduced = counts.routes().isReduced(key.hash());
+        triesNearest = spec.hasOpenFilter() && !isFar && !isReduced;
+        mostCandidates = mostCandidates(spec, !triesNearest);
+    }
+
+    /** A far row has shown that the filter seldom passes for it. */
+    static double mostCandidates(JoinSpec spec, boolean isFar) {
+        return isFar ? Double.POSITIVE_INFINITY : spec.mostCandidates();
     }
 
     Tiling tile(Both<List<ShuffleBlock>> unsorted) {
@@ -75,12 +93,17 @@ final class AsOfTiler {
             addReducedTiles(blocks);
         } else {
             rowsAffordable = BandTiler.TOLERATED_COPIES * BandTiler.rows(blocks);
-            halve(tileOf(blocks.left(), blocks.right()));
+            halve(tileOf(blocks.left(), new NearestBlocks(band, blocks, List.of())));
         }
         if (needsRepartitioning()) {
-            return BandTiler.repartition(spec, blocks, limits);
+            return BandTiler.repartition(spec, blocks, limits, mostCandidates);
         }
-        List<Tiling.TileParts> inParts = tiles.stream()
+        List<Both<List<ShuffleBlock>>> fetched =
+                tiles.stream().map(NearestBlocks::blocks).toList();
+        if (triesNearest && fetched.stream().anyMatch(tile -> rightParts(tile) > 1)) {
+            return new AsOfTiler(spec, limits, counts, key, /* isFar= */ true).tile(unsorted);
+        }
+        List<Tiling.TileParts> inParts = fetched.stream()
                 .map(tile -> new Tiling.TileParts(tile.left(), Chunking.even(tile.right(), rightParts(tile))))
                 .toList();
         if (inParts.stream().anyMatch(tile -> tile.right().count() > 1)) {
@@ -88,13 +111,18 @@ final class AsOfTiler {
         }
         KeyPath path = new Grid(1, 1).path(key);
         Both<Boolean> shared = new Both<>(false, true);
-        List<Task> tasks = tiles.stream()
-                .map(tile -> Task.of(
-                        new WorkUnit.Chunks(counts.fetch(tile), path, shared), BandTiler.pairs(spec, tile), List.of()))
-                .toList();
-        int rightChunks = (int) tiles.stream().map(Both::right).distinct().count();
+        List<Task> tasks = new ArrayList<>();
+        for (NearestBlocks nearest : tiles) {
+            Both<List<ShuffleBlock>> tile = nearest.blocks();
+            WorkUnit.Horizon horizon = nearest.horizon(key.hash());
+            tasks.add(Task.of(
+                    new WorkUnit.Chunks(counts.fetch(tile), path, shared, TileShare.WHOLE, Volume.UNLIMITED, horizon),
+                    BandTiler.pairs(spec, tile, mostCandidates),
+                    List.of()));
+        }
+        int rightChunks = (int) fetched.stream().map(Both::right).distinct().count();
         HotKey report = counts.describe(key, path, /* broadcast= */ false, new Both<>(tiles.size(), rightChunks));
-        BigInteger pruned = tiles.stream().map(BandTiler::area).reduce(BandTiler.area(blocks), BigInteger::subtract);
+        BigInteger pruned = fetched.stream().map(BandTiler::area).reduce(BandTiler.area(blocks), BigInteger::subtract);
         return new Tiling.Tiles(report, shared, tasks, pruned);
     }
 
@@ -111,7 +139,7 @@ final class AsOfTiler {
                         .getValue()
                         .right()
                         .add(right));
-        tiles.addAll(byMapper.values());
+        byMapper.values().forEach(tile -> tiles.add(new NearestBlocks(band, tile, List.of())));
     }
 
     /**
@@ -126,26 +154,30 @@ final class AsOfTiler {
         return ofRight > BandTiler.TOLERATED_OVERLOAD ? Math.min((long) Math.ceil(ofRight), most) : 1;
     }
 
-    private void halve(Both<List<ShuffleBlock>> tile) {
+    private void halve(NearestBlocks nearest) {
         if (needsRepartitioning()) {
             return;
         }
+        Both<List<ShuffleBlock>> tile = nearest.blocks();
         double ofLeft = Math.max(
-                overload(tile.left()), BandTiler.pairs(spec, tile) / limits.taskPairs() / (double) rightParts(tile));
+                overload(tile.left()),
+                BandTiler.pairs(spec, tile, mostCandidates) / limits.taskPairs() / (double) rightParts(tile));
         double ofRight = overload(tile.right());
         if (tile.left().size() > 1 && ofLeft + ofRight > 1) {
-            List<Both<List<ShuffleBlock>>> halves = Chunking.halves(tile.left()).stream()
-                    .map(half -> tileOf(half, tile.right()))
+            List<NearestBlocks> halves = Chunking.halves(tile.left()).stream()
+                    .map(half -> tileOf(half, nearest))
                     .toList();
             if (ofLeft > 0.5 || halves.stream().anyMatch(half -> overload(half.right()) < MAX_KEPT_BY_HALF * ofRight)) {
                 halves.forEach(this::halve);
                 return;
             }
         }
-        tiles.add(tile);
+        tiles.add(nearest);
         rowsAffordable -= BandTiler.rows(tile);
         // If no block is ever too early, finer ranges cannot shorten the right side.
-        boolean rangesHelp = knowsMatches || !counts.routes().isRangePartitioned(key.hash());
+        boolean rangesHelp = knowsMatches
+                || !counts.routes().isRangePartitioned(key.hash())
+                || (triesNearest && counts.routes().round() == 1);
         tooCoarse |= ofLeft > BandTiler.TOLERATED_OVERLOAD
                 || (rangesHelp && (ofRight > BandTiler.TOLERATED_OVERLOAD || rowsAffordable < 0));
     }
@@ -155,15 +187,16 @@ final class AsOfTiler {
         return ShuffleCounts.total(blocks).volume().over(limits.input(limits.taskRows()));
     }
 
-    /** Returns these left blocks with the right ones that they need. */
-    private Both<List<ShuffleBlock>> tileOf(List<ShuffleBlock> left, List<ShuffleBlock> right) {
-        List<ShuffleBlock> needed = BandTiler.canMatch(band, RIGHT, new Both<>(left, right));
+    /** Returns these left blocks of a larger tile with the right ones that they need, or try first. */
+    private NearestBlocks tileOf(List<ShuffleBlock> left, NearestBlocks larger) {
+        List<ShuffleBlock> needed = BandTiler.canMatch(band, RIGHT, new Both<>(left, larger.right()));
         boolean backward = band.bounds().get(0).lesser() == RIGHT;
         nearestMatchOfAll(left, needed)
                 .ifPresent(match -> needed.removeIf(block -> backward
                         ? block.bandStats().greatest()[0] < match
                         : block.bandStats().least()[0] > match));
-        return new Both<>(left, needed);
+        NearestBlocks tile = new NearestBlocks(band, new Both<>(left, needed), larger.beyond());
+        return triesNearest ? tile.within(Math.max(1, limits.minTaskRows() / MARGINS_PER_SMALLEST_TASK)) : tile;
     }
 
     /** Returns the nearest value of a right row that is known to match every one of the left rows. */
