@@ -99,6 +99,9 @@ final class ChunkWalker {
                 chunk.metadata(),
                 leaf == null ? 0 : leaf.path().maxRepetition(),
                 defined);
+        if (chunk.rows() < chunk.group().getNum_rows()) {
+            pages.expectOnlyPart();
+        }
         values.open(chunk, withIds);
         leftInPage = 0;
         return defined;

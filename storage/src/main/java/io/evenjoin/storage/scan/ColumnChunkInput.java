@@ -12,12 +12,15 @@ final class ColumnChunkInput extends InputStream {
     /** The read-ahead after a skipped page: the next is likely to be skipped too, and only its header is needed. */
     private static final int HEADER_BYTES = 8 << 10;
 
-    private final int usualReadAheadBytes;
+    private static final int READS_OF_A_SHARED_CHUNK = 16;
+
+    private final int maxReadAheadBytes;
     private final int keptBytes;
     private final PageBuffer buffer = new PageBuffer();
     private InputParquetFile file;
     private long nextFilePosition;
     private long unfetchedBytes;
+    private int usualReadAheadBytes;
     private int readAheadBytes;
     private int position;
     private int limit;
@@ -25,7 +28,7 @@ final class ColumnChunkInput extends InputStream {
     /** @param columns how many are read side by side */
     ColumnChunkInput(int columns) {
         int shareBytes = SHARED_BYTES / columns;
-        usualReadAheadBytes = Math.max(HEADER_BYTES, Math.min(MAX_READ_AHEAD_BYTES, shareBytes));
+        maxReadAheadBytes = Math.max(HEADER_BYTES, Math.min(MAX_READ_AHEAD_BYTES, shareBytes));
         keptBytes = Math.min(PageReader.OVERSIZED_BYTES, 4 * Math.max(HEADER_BYTES, shareBytes));
     }
 
@@ -36,6 +39,7 @@ final class ColumnChunkInput extends InputStream {
         this.file = file;
         nextFilePosition = start;
         unfetchedBytes = length;
+        usualReadAheadBytes = maxReadAheadBytes;
         readAheadBytes = usualReadAheadBytes;
         position = 0;
         limit = 0;
@@ -50,6 +54,13 @@ final class ColumnChunkInput extends InputStream {
     /** Says that little more than the next header, or the next page, may be needed. */
     void readLittleAhead() {
         readAheadBytes = HEADER_BYTES;
+    }
+
+    /** Says that only a part of the open chunk is needed, and that others will read the rest. */
+    void expectOnlyPart() {
+        usualReadAheadBytes =
+                (int) Math.max(HEADER_BYTES, Math.min(maxReadAheadBytes, unfetchedBytes / READS_OF_A_SHARED_CHUNK));
+        readAheadBytes = usualReadAheadBytes;
     }
 
     /** Says that about so many bytes are needed next, and perhaps no others. */

@@ -191,6 +191,11 @@ final class PageReader implements Pages, AutoCloseable {
                 + dictionary.heldBytes();
     }
 
+    /** See {@link ColumnChunkInput#expectOnlyPart}. */
+    void expectOnlyPart() {
+        input.expectOnlyPart();
+    }
+
     /** How many the open chunk has had so far. */
     int dictionaryPages() {
         return dictionaryPages;
