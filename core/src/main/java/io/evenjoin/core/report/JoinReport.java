@@ -1,6 +1,7 @@
 package io.evenjoin.core.report;
 
 import io.evenjoin.core.batch.Volume;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,8 @@ public record JoinReport(
         Volume largestScan,
         KeysFirstReport keysFirst) {
     private static final double PROMISED_RATIO = 2.0;
+    private static final double MIN_WARNED_PAIRS = 1e8;
+    private static final int WARNED_PAIRS_PER_ROW = 100;
 
     /**
      * The least average load for which the bound is promised. In a smaller job, one task is too large a part of a
@@ -122,6 +125,19 @@ public record JoinReport(
                                 + undividedScan()
                                 + absentWorkers()
                                 + loadByTime().map(" "::concat).orElse(""))
+                : Optional.empty();
+    }
+
+    /** Returns a warning for a join whose condition was tested on every pair, if those were many and few of them passed. */
+    public Optional<String> everyPairWarning() {
+        BigInteger pairs = hotKeys.stream().map(HotKey::pairs).reduce(BigInteger.ZERO, BigInteger::add);
+        return pairs.doubleValue()
+                        > Math.max(
+                                MIN_WARNED_PAIRS,
+                                WARNED_PAIRS_PER_ROW * counts.result().doubleValue())
+                ? Optional.of(
+                        "The condition has no window or inequality between the tables, so it was tested on every pair of equal keys. The hot keys have %s."
+                                .formatted(Units.count(pairs)))
                 : Optional.empty();
     }
 
