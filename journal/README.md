@@ -83,6 +83,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Verifying a result of very many files](verify-at-scale.md): linear in the files, and one range of keys at a time.
 - [One table for each executor](streamed-join.md): the streamed join.
 - [Copying the large side's column chunks](copied-chunks.md)
+- [Keeping dictionary ids from the reader to the writer](thinned-chunks.md): a sixth less CPU on wide logs, and what stands in the way of more.
 - [Smaller encodings where a result is replicated or remote](price-of-a-byte.md)
 - [Page indexes](page-indexes.md)
 - [The fixed cost of a cold join](fixed-cost.md): Scala's lambdas as archived classes, profiling code on many cores, and the first statement from Spark SQL.

@@ -81,5 +81,7 @@ Damage that no reader can notice still passes, as it does through decoding. A co
 
 ## What is not copied
 
+This was so in 0.4. [Thinning](thinned-chunks.md) has since taken over filtered sides and row groups with absent rows.
+
 Partitioned, packed and shared results, `maxRecordsPerFile`, a filtered side, a side that has a column which only Spark reads, and any column that is computed above the join but the merged key of a full join.
 With several workers every key with two partners is routed, so only tables with unique keys let much be copied.

@@ -25,12 +25,17 @@ import java.util.stream.Stream;
 final class InOrderEncoder {
     private static final int WINDOW_ROWS = 4096;
 
+    private static final int WINDOW_GROWTH_DIVISOR = 64;
+
     /** A reader holds a whole row group, too. */
     private static final long MAX_ENCODED_BYTES = 256 << 20;
 
     private final RowGroups groups;
     private final LongPredicate moreMemory;
     private final int[] ids = new int[WINDOW_ROWS];
+
+    /** How many rows' partners are gathered at once. Those that prove too large for a buffer were gathered in vain. */
+    private int windowRows = WINDOW_ROWS;
 
     private StoredPairs pairs;
     private PartnerRows found;
@@ -127,7 +132,8 @@ final class InOrderEncoder {
         }
         boolean fits = true;
         for (int done = 0; fits && done < part.rows(); ) {
-            int count = Math.min(WINDOW_ROWS, part.rows() - done);
+            windowRows = Math.min(WINDOW_ROWS, windowRows + 1 + windowRows / WINDOW_GROWTH_DIVISOR);
+            int count = Math.min(windowRows, part.rows() - done);
             for (int i = 0; i < count; i++) {
                 ids[i] = pairs.partnerOf()[part.firstRow() + rows[done + i]];
             }
@@ -153,7 +159,8 @@ final class InOrderEncoder {
         int count = found.gather(ids, 0, most, maxBytes / 2);
         Chunk distinct = stretch(found.batch(), 0, found.batch().rows());
         if (!partners.fits(distinct, maxBytes)) {
-            return addPartners(count / 2);
+            windowRows = count / 2;
+            return addPartners(windowRows);
         }
         partners.addWithPadding(distinct, found.positions(), count);
         return count;
