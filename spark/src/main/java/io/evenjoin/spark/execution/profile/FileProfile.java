@@ -56,21 +56,18 @@ record FileProfile(Profile profile, List<Long> rowsByTask) implements Serializab
         int mostKeys = mostKeys(tasks.context());
         int mostTasks = mostKeys / KeySampler.MAX_KEYS;
         if (tasks.getNumPartitions() <= mostTasks) {
-            return onTheDriver(scan, collect(runner, scan, new Sample<>(tasks, scan.costs()), beside));
+            Sample<Profile> sample = new Sample<>(tasks, scan.costs());
+            return onTheDriver(
+                    scan, beside.isEmpty() ? collectMost(runner, scan, sample) : collectAll(runner, sample, beside));
         }
         SampleGroups groups = cores.isPresent() ? SampleGroups.of(scan.costs(), cores.getAsInt()) : null;
         if (groups != null && groups.count() <= mostTasks) {
             Sample<SampleGroups.Sum> sample =
                     new Sample<>(groups.sums(tasks, knownRows(scan), mostKeys / groups.count()), groups.costs());
-            return groups.total(collect(runner, scan, sample, beside), scan);
+            return groups.total(collectAll(runner, sample, beside));
         }
         Measurement.run(runner, Measurement.STAGE, beside);
         return onTheExecutors(runner, scan, tasks);
-    }
-
-    private static <T> Map<Integer, T> collect(
-            StageRunner runner, InputScan scan, Sample<T> sample, List<Measurement<?>> beside) {
-        return beside.isEmpty() ? collectMost(runner, scan, sample) : collectAll(runner, sample, beside);
     }
 
     /** For each task, the rows that its sample stands for, or -1 if the sample has them all. */

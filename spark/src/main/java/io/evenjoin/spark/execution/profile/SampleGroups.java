@@ -1,9 +1,7 @@
 package io.evenjoin.spark.execution.profile;
 
-import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.task.TaskCost;
-import io.evenjoin.spark.execution.side.InputScan;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -80,29 +78,18 @@ record SampleGroups(List<TaskCost> splits, List<List<Integer>> groups) {
                         .iterator());
     }
 
-    /** @param sums by group. One that is missing was given up, and the footers give its rows. */
-    FileProfile total(Map<Integer, Sum> sums, InputScan scan) {
+    /** @param sums of every group. One that was left out could hide all the rows of a hot key. */
+    FileProfile total(Map<Integer, Sum> sums) {
         List<Profile> parts = new ArrayList<>();
         long[] rows = new long[splits.size()];
         for (int group = 0; group < groups.size(); group++) {
             List<Integer> own = groups.get(group);
-            Sum sum = sums.containsKey(group) ? sums.get(group) : unseen(own, scan);
+            Sum sum = sums.get(group);
             parts.add(sum.profile());
             IntStream.range(0, own.size())
                     .forEach(place -> rows[own.get(place)] = sum.rows().get(place));
         }
         return new FileProfile(Profile.merge(parts), LongStream.of(rows).boxed().toList());
-    }
-
-    private static Sum unseen(List<Integer> group, InputScan scan) {
-        return sum(
-                group.stream()
-                        .map(split -> Profile.ofUnseen(split < scan.leftTasks() ? Side.LEFT : Side.RIGHT))
-                        .iterator(),
-                group.stream()
-                        .mapToLong(split -> scan.sampledRows(split).orElseThrow())
-                        .toArray(),
-                0);
     }
 
     private static Sum sum(Iterator<Profile> samples, long[] knownRows, int mostKeys) {
