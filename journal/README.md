@@ -87,6 +87,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Page indexes](page-indexes.md)
 - [The fixed cost of a cold join](fixed-cost.md): Scala's lambdas as archived classes, profiling code on many cores, and the first statement from Spark SQL.
 - [What the stages before the routing cost](before-the-first-row.md): ranges instead of seeks on HDFS, measuring pages, and checked arithmetic.
+- [The first row at full size](the-first-row-at-full-size.md): one stage of footers, 1.4 calls to the name node for each file in place of 9, and why the mappers still get exact rows.
 - [The ten logs through Spark SQL](logs-through-sql.md): the gap is mostly Spark's start and the compiler.
 - [Matching the high bytes of wide integers](high-bytes.md): times and large ids take about 5 bytes in place of 6.4.
 - [Joins in which most rows have no partner](selective-joins.md): a thinner profile, and scattered rows read by column.
