@@ -2,12 +2,12 @@ package io.evenjoin.spark.timing;
 
 import io.evenjoin.core.report.MachineWork;
 import io.evenjoin.core.report.TaskTimes;
+import io.evenjoin.spark.shim.BlockFiles;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.SparkContext;
-import org.apache.spark.SparkEnv;
 import org.apache.spark.util.AccumulatorV2;
 
 /**
@@ -43,7 +43,7 @@ public final class MachineTimes extends AccumulatorV2<TaskTimes, Integer> {
     /** Adds an attempt of this executor. */
     @Override
     public void add(TaskTimes times) {
-        byHost.merge(SparkEnv.get().blockManager().blockManagerId().host(), times, TaskTimes::add);
+        byHost.merge(BlockFiles.host(), times, TaskTimes::add);
     }
 
     @Override
