@@ -85,6 +85,7 @@ These are the CPU seconds of the new build at scale 1, on the busy cores. The fl
 - *We expected thinning to beat compressing LZ4's pages anew.* On `labels` it took 6.5 seconds for 5.3, with 1% fewer bytes.
 - *We took our own Huffman encoder to be faster than zstd's.* On packed ids it takes 5 ns a byte, and zstd at level 1 takes 2. It is fast only for text.
 - *We meant to keep any dictionary.* Arrow gives even unique numbers one, and one that has overflowed would leave the rest of its chunk without any. Such chunks are now encoded as values.
+- *We took few distinct values for a good dictionary.* An independent test found numbers that count in cycles, such as the second of the day, to be 400 times as large as their differences. Integers whose first entries mostly rise or fall are now encoded as values too. That came after the timed commit.
 - *A column that was tried alone gave URLs a dictionary* with most of their values. The estimate of its size is far too low under Zipf's law, so a plain input now needs an estimate of two rows for each entry.
 - *We gathered 4,096 partners again after each failure to fit them in a buffer.* That made `bid-requests` 4 to 8% slower than before, until the window was remembered.
 

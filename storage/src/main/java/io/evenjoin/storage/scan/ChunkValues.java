@@ -9,6 +9,7 @@ import io.evenjoin.storage.parquet.PickedRows;
 import io.evenjoin.storage.scan.Decoder.ByteRange;
 import io.evenjoin.storage.scan.StoredRanges.StoredChunk;
 import java.util.function.ObjIntConsumer;
+import org.apache.parquet.format.Type;
 
 /**
  * Reads the values of one column chunk after another, a block at a time, and leaves ids as ids. Only the dictionary's
@@ -24,6 +25,11 @@ final class ChunkValues {
 
     private static final double MAX_DISTINCT_TEXT = 0.8;
 
+    /** Integers count up or down if so many of their dictionary's first entries do, but for a few steps back. */
+    private static final int COUNTING_ENTRIES = 256;
+
+    private static final int MAX_STEPS_BACK = COUNTING_ENTRIES / 8;
+
     private final PageReader pages;
     private final long[] values = new long[MAX_BLOCK];
 
@@ -33,7 +39,10 @@ final class ChunkValues {
     private int defined;
     private boolean givesIds;
 
-    /** The size of the largest dictionary whose ids are worth keeping, until the first page has come. */
+    private boolean isAtStart;
+    private boolean holdsIntegers;
+
+    /** The size of the largest dictionary whose ids are worth keeping. */
     private double maxEntries;
 
     // For text, the first words of the least and the greatest value so far, less the sign.
@@ -58,6 +67,9 @@ final class ChunkValues {
         holdsBytes = chunk.column().valuesAreBytes();
         defined = leaf == null ? 1 : leaf.path().maxDefinition();
         givesIds = withIds;
+        isAtStart = true;
+        holdsIntegers =
+                chunk.metadata().getType() == Type.INT32 || chunk.metadata().getType() == Type.INT64;
         maxEntries = (chunk.column().isText() ? MAX_DISTINCT_TEXT : MAX_DISTINCT_NUMBERS)
                 * (double) chunk.metadata().getNum_values();
         isText = chunk.column().isText();
@@ -76,9 +88,9 @@ final class ChunkValues {
         converted = conversion.decoder(ofPage);
         if (used == null && ofPage instanceof DictionaryDecoder coded) {
             used = new UsedEntries(coded.dictionary());
-            givesIds &= coded.dictionary().size() <= maxEntries;
+            givesIds &= !isAtStart || paysToKeepIds(coded.dictionary());
         }
-        maxEntries = Double.POSITIVE_INFINITY;
+        isAtStart = false;
     }
 
     /** Checks the next values, and hands on those that are not in the dictionary and may be a bound. */
@@ -129,6 +141,19 @@ final class ChunkValues {
                 handOn(entries, Math.min(left, MAX_BLOCK), target);
             }
         }
+    }
+
+    /** Writers list a dictionary's entries as they first occur. Numbers that count in cycles are far smaller as differences. */
+    private boolean paysToKeepIds(DecodedDictionary dictionary) {
+        if (!holdsIntegers || dictionary.size() <= COUNTING_ENTRIES || dictionary.size() > maxEntries) {
+            return dictionary.size() <= maxEntries;
+        }
+        long[] entries = dictionary.entries();
+        int rises = 0;
+        for (int id = 0; id < COUNTING_ENTRIES; id++) {
+            rises += entries[id + 1] > entries[id] ? 1 : 0;
+        }
+        return Math.min(rises, COUNTING_ENTRIES - rises) > MAX_STEPS_BACK;
     }
 
     /** Keeps only the texts whose first word does not lie between those of two others, and returns their number. */

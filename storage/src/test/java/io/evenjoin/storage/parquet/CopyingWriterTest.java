@@ -135,6 +135,20 @@ class CopyingWriterTest {
     }
 
     @Test
+    void numbersThatCountInCyclesLeaveTheirDictionary() throws Exception {
+        Path input = folder.resolve("cycles");
+        query("COPY (SELECT * REPLACE ((id %% 700)::INT AS widened) FROM read_parquet('%s')) TO '%s' (FORMAT parquet)"
+                .formatted(input("COMPRESSION zstd"), input));
+        String encodings = "SELECT encodings FROM parquet_metadata('%s') WHERE path_in_schema = 'widened'";
+
+        assertThat(query(encodings.formatted(input))).singleElement().asString().contains("DICTIONARY");
+        assertThat(query(encodings.formatted(write(input, LAYOUT))))
+                .singleElement()
+                .asString()
+                .contains("DELTA_BINARY_PACKED");
+    }
+
+    @Test
     void cutAndIncompleteRowGroupsAreThinned() throws Exception {
         Path input = input("COMPRESSION snappy");
         StoredPairs pairs = pairs(input, 10);
