@@ -41,6 +41,8 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Band joins](band-join.md): under a time window, a hot key is sorted and partitioned by range.
 - [As-of joins](as-of-join.md): each left row is in one tile, and `row_number() = 1` is rewritten only where the data allows.
 - [Windows in any spelling](window-spellings.md): the band need only be implied by the condition, which still decides.
+- [Bands on types that do not fit a long](ranks.md): ranks between sampled splitters, whose ties the conjunct settles.
+- [Conditions on hot keys](conditions-on-hot-keys.md): rectangles as tiles, the nearest blocks first, and a pass for each further window.
 - [Refusing a result that is too large](refusal.md): only on exact counts or a lower bound, never on an estimate.
 - [Predicting a result's size](prediction.md): samples of the real rows go through the real join and writer.
 - [Packed results](packed.md): a product is stored as its two sides, with each row once.

@@ -23,7 +23,12 @@ class OtherWritersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"bare-lz4, text 99", "split-uint64, 18446744073709551516", "split-uint64-list, [99]"})
+    @CsvSource({
+        "bare-lz4, text 99",
+        "bare-lz4-nanos, 1970-01-01 00:00:00.000000099",
+        "split-uint64, 18446744073709551516",
+        "split-uint64-list, [99]"
+    })
     void ourReaderReadsThem(String name, String value) throws Exception {
         join(name).succeeded();
 
@@ -31,7 +36,7 @@ class OtherWritersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"bare-lz4-nanos, LZ4 of fastparquet", "split-uint64-list, an encoding that Spark does not support"})
+    @CsvSource({"bare-lz4-time, LZ4 of fastparquet", "split-uint64-list, an encoding that Spark does not support"})
     void aColumnThatIsLeftToSparkIsCalledUnsupported(String name, String mention) throws Exception {
         join(name, "--conf=spark.evenjoin.nestedLeaves=false").failed(2, "UNREADABLE_COLUMN", mention);
     }

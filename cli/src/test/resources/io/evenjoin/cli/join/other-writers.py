@@ -5,6 +5,16 @@ keys = list(range(100))
 texts = pandas.DataFrame({"k": keys, "v": [f"text {k}" for k in keys]})
 fastparquet.write("bare-lz4.parquet", texts, compression="LZ4")
 fastparquet.write("bare-lz4-nanos.parquet", texts.assign(v=pandas.to_datetime(keys).as_unit("ns")), compression="LZ4")
+# Only Spark reads a time of day. fastparquet would mark one as being in UTC, which Spark refuses, so the footer is changed.
+fastparquet.write("bare-lz4-time.parquet", texts.assign(v=keys), compression="LZ4")
+times = fastparquet.ParquetFile("bare-lz4-time.parquet")
+times.fmd.schema[2][10] = {7: {1: False, 2: {2: {}}}}  # logicalType = TIME(isAdjustedToUTC=false, unit=MICROS)
+with open("bare-lz4-time.parquet", "r+b") as file:
+    file.seek(-8, 2)
+    file.seek(-8 - int.from_bytes(file.read(4), "little"), 2)
+    length = fastparquet.writer.write_thrift(file, times.fmd)
+    file.write(length.to_bytes(4, "little") + b"PAR1")
+    file.truncate()
 
 
 def write_split(name, values, column):

@@ -13,6 +13,7 @@ import io.evenjoin.core.key.KeyGroups;
 import io.evenjoin.core.result.Candidates;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType.Unpaired;
 import io.evenjoin.core.task.TileShare;
@@ -234,7 +235,6 @@ final class BufferJoin {
             nearest.offer(ready.nearest().byLeftRow());
         }
         if (horizon != null) {
-            nearest.dropFrom(horizon.value());
             markFarRows(left, nearest);
         }
         accounting.rejected(candidates - nearest.count());
@@ -242,9 +242,14 @@ final class BufferJoin {
     }
 
     private void markFarRows(Slice left, NearestPairs nearest) {
-        int rows = buffers.left().load(left).rows();
-        for (int row = 0, position = left.firstRow(); row < rows; row++, position++) {
-            if (!nearest.hasPartner(row) && share.group(LEFT, position) == share.group(RIGHT, 0)) {
+        Batch batch = buffers.left().load(left);
+        Band.Bound last = spec.band().bounds().get(spec.band().bounds().size() - 1);
+        long[] values = last.values(LEFT, batch);
+        for (int row = 0, position = left.firstRow(); row < batch.rows(); row++, position++) {
+            if (!nearest.hasPartnerNearerThan(row, horizon.value())
+                    && last.holds(LEFT, values[row], horizon.reach())
+                    && share.group(LEFT, position) == share.group(RIGHT, 0)) {
+                nearest.drop(row);
                 farRows.set(position);
                 matches.left().rows().set(position);
             }

@@ -78,17 +78,13 @@ final class NearestPairs {
         }
     }
 
-    /** Forgets the partners that are not nearer than this value. */
-    void dropFrom(long horizon) {
-        for (int row = 0; row < slices.length; row++) {
-            if (first.lesser() == Side.RIGHT ? values[row] <= horizon : values[row] >= horizon) {
-                slices[row] = NONE;
-            }
-        }
+    boolean hasPartnerNearerThan(int row, long value) {
+        return slices[row] != NONE && (first.lesser() == Side.RIGHT ? values[row] > value : values[row] < value);
     }
 
-    boolean hasPartner(int row) {
-        return slices[row] != NONE;
+    /** Forgets a left row's partner. */
+    void drop(int row) {
+        slices[row] = NONE;
     }
 
     /** Returns how many left rows have a partner. */

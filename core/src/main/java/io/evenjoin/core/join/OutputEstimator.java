@@ -27,6 +27,9 @@ final class OutputEstimator {
     /** How many sampled pairs pass if the output is as large as the resolution. The error is then about a fifth. */
     private static final int HITS = 32;
 
+    /** A sampled pair misses the cache, and so costs as much as this many listed ones. */
+    private static final int SAMPLED_PAIR_COST = 16;
+
     private final JoinSpec spec;
     private final PairFilter filter;
     private final Both<Batch> batches;
@@ -109,7 +112,9 @@ final class OutputEstimator {
         if (spec.conditional()) {
             double pairs = Math.min(resolution.rows(), resolution.bytes() / maxPairBytes);
             long gap = (long) Math.max(1, pairs / HITS);
-            return alternatives.payFor(group, gap) ? ofPasses(group, resolution) : bySample(group, gap);
+            return alternatives.payFor(group, Math.max(1, gap / SAMPLED_PAIR_COST))
+                    ? ofPasses(group, resolution)
+                    : bySample(group, gap);
         }
         Both<Tile.Chunk> chunks =
                 Both.of(side -> Tile.Chunk.of(batches.on(side), groups.members().on(side), group));

@@ -121,6 +121,11 @@ record TileSample(Both<SampleRequest> requests, Both<Integer> rows, Both<Double>
                         .bytesPerRow())
                 .filter(each -> each > 0)
                 .reduce(whole, Math::min);
+        Both<Batch> all = part(spec, taken, 1, MAX_LISTED_ROWS);
+        if (trialJoin.hasRectangles(filter, all)) {
+            // In some other tile all pairs may pass, as they do far from a band's edge.
+            least = Math.min(least, trialJoin.product(all).bytesPerRow());
+        }
         // In a tile larger than the sample, the rows that are not repeated count for less.
         Both<Double> drawn = Both.of(side -> Math.min(1, taken.on(side).rows() / tileRows.on(side)));
         return new Rates(half > 0 ? Math.sqrt(whole * half) : whole, least * Math.min(drawn.left(), drawn.right()));

@@ -9,11 +9,13 @@ import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.RowPairs;
+import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType.Unpaired;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -49,17 +51,33 @@ record TrialJoin(JoinSpec spec, TileSizeEstimator estimator) implements Serializ
 
     /** Returns the size of the first row group of a tile sample's pairs. */
     StoredSize tileSample(PairFilter filter, Both<Batch> batches, double taskRows) {
+        return estimator.estimate(firstPairs(filter, batches), taskRows);
+    }
+
+    /** Whether a tile sample has a rectangle in which all pairs pass the condition. */
+    boolean hasRectangles(PairFilter filter, Both<Batch> batches) {
+        return firstPairs(filter, batches).next() instanceof Tile;
+    }
+
+    /** Returns the size of the first row group that a tile sample would have if all its pairs passed. */
+    StoredSize product(Both<Batch> batches) {
+        Both<Tile.Chunk> chunks = batches.map(
+                batch -> new Tile.Chunk(batch, IntStream.range(0, batch.rows()).toArray(), 0, batch.rows()));
+        Tile tile = new Tile(chunks.left(), chunks.right());
+        Iterator<Tile> only = List.of(tile).iterator();
+        return estimator.estimate(() -> only.hasNext() ? only.next() : null, Double.POSITIVE_INFINITY);
+    }
+
+    private OutputBatches firstPairs(PairFilter filter, Both<Batch> batches) {
         long[] tested = {0};
         // The kernel returns only with pairs that pass, so at the limit some are let through, and dropped.
         PairFilter limited =
                 pairs -> (tested[0] += pairs.count()) > MAX_TESTED_PAIRS ? pairs.count() : filter.retain(pairs);
         OutputBatches pairs = BatchJoin.pairs(spec, limited, batches, Both.of(side -> new BitSet()));
-        return estimator.estimate(
-                () -> {
-                    OutputBatch output = pairs.next();
-                    return tested[0] > MAX_TESTED_PAIRS ? null : output;
-                },
-                taskRows);
+        return () -> {
+            OutputBatch output = pairs.next();
+            return tested[0] > MAX_TESTED_PAIRS ? null : output;
+        };
     }
 
     private OutputBatches unpaired(Side side, Batch batch, IntStream wanted) {

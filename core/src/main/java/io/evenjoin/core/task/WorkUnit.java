@@ -93,8 +93,9 @@ public sealed interface WorkUnit extends Serializable {
      *
      * @param key the hash of the hot key
      * @param value the nearest value of those rows in the first bound
+     * @param reach their most lenient value in the last bound. A left row that fails against it has no partner there.
      */
-    record Horizon(long key, long value) implements Serializable {}
+    record Horizon(long key, long value, long reach) implements Serializable {}
 
     /**
      * Rows of one side to pad, whose matches are all known: they have null keys or no partners, or all their tiles have

@@ -41,7 +41,7 @@ import java.util.stream.LongStream;
  * The blocks' least and greatest values are those of real rows, so this is exact. Under most filters, or if two keys
  * share the route, no row is known to match, and no block is too early.
  *
- * <p>Under a filter, a tile then first gets only the nearest blocks, and a {@link WorkUnit.Horizon}. The few left rows that
+ * <p>Under a filter or a second bound, a tile then first gets only the nearest blocks, and a {@link WorkUnit.Horizon}. The few left rows that
  * find no partner there come again in a later round, with all the blocks. If a tile needs too many right rows, they
  * are cut into parts for a {@link io.evenjoin.core.join.SemiJoinReduction}, and the next round has the same tiles with
  * what is left of them.
@@ -63,6 +63,7 @@ final class AsOfTiler {
     private final KeyCount key;
     private final boolean knowsMatches;
     private final boolean isReduced;
+    private final boolean isFar;
     private final boolean triesNearest;
     private final double mostCandidates;
     private final List<NearestBlocks> tiles = new ArrayList<>();
@@ -78,7 +79,8 @@ final class AsOfTiler {
         band = spec.band();
         knowsMatches = (!spec.filtered() || band.rejects() != Band.Rejects.ANY) && counts.isOneKey(key.hash());
         isReduced = counts.routes().isReduced(key.hash());
-        triesNearest = spec.hasOpenFilter() && !isFar && !isReduced;
+        this.isFar = isFar;
+        triesNearest = (spec.hasOpenFilter() || band.bounds().size() == 2) && !isFar && !isReduced;
         mostCandidates = mostCandidates(spec, !triesNearest);
     }
 
@@ -175,7 +177,7 @@ final class AsOfTiler {
         tiles.add(nearest);
         rowsAffordable -= BandTiler.rows(tile);
         // If no block is ever too early, finer ranges cannot shorten the right side.
-        boolean rangesHelp = knowsMatches
+        boolean rangesHelp = (knowsMatches && !isFar)
                 || !counts.routes().isRangePartitioned(key.hash())
                 || (triesNearest && counts.routes().round() == 1);
         tooCoarse |= ofLeft > BandTiler.TOLERATED_OVERLOAD
@@ -196,7 +198,13 @@ final class AsOfTiler {
                         ? block.bandStats().greatest()[0] < match
                         : block.bandStats().least()[0] > match));
         NearestBlocks tile = new NearestBlocks(band, new Both<>(left, needed), larger.beyond());
-        return triesNearest ? tile.within(Math.max(1, limits.minTaskRows() / MARGINS_PER_SMALLEST_TASK)) : tile;
+        if (!triesNearest) {
+            return tile;
+        }
+        // A horizon may cost two more rounds, and a lazy join a second run of the tile, so it must save much.
+        NearestBlocks near = tile.within(Math.max(1, limits.minTaskRows() / MARGINS_PER_SMALLEST_TASK));
+        boolean saves = overload(tile.right()) - overload(near.right()) > 1;
+        return saves || tile.horizon(key.hash()) != null ? near : tile;
     }
 
     /** Returns the nearest value of a right row that is known to match every one of the left rows. */

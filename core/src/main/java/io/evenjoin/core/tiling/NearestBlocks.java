@@ -47,7 +47,7 @@ record NearestBlocks(Band band, Both<List<ShuffleBlock>> blocks, List<ShuffleBlo
             return null;
         }
         long nearest = nearEnd(beyond.get(0));
-        return new Horizon(key, isBackward() ? ~nearest : nearest);
+        return new Horizon(key, isBackward() ? ~nearest : nearest, reach(beyond.get(1)));
     }
 
     private NearestBlocks upTo(long end) {
@@ -57,15 +57,21 @@ record NearestBlocks(Band band, Both<List<ShuffleBlock>> blocks, List<ShuffleBlo
         if (lacking.isEmpty()) {
             return this;
         }
-        int last = band.bounds().size() - 1;
-        boolean isLesser = band.bounds().get(last).lesser() == Side.RIGHT;
-        Comparator<ShuffleBlock> ascending = Comparator.comparingLong(block -> BandTiler.best(block, last, isLesser));
+        Comparator<ShuffleBlock> ascending = Comparator.comparingLong(this::reach);
         return new NearestBlocks(
                 band,
                 new Both<>(left(), kept),
                 List.of(
                         Collections.min(lacking, Comparator.comparingLong(this::nearEnd)),
-                        Collections.min(lacking, isLesser ? ascending : ascending.reversed())));
+                        Collections.min(lacking, isLesserInLastBound() ? ascending : ascending.reversed())));
+    }
+
+    private long reach(ShuffleBlock block) {
+        return BandTiler.best(block, band.bounds().size() - 1, isLesserInLastBound());
+    }
+
+    private boolean isLesserInLastBound() {
+        return band.bounds().get(band.bounds().size() - 1).lesser() == Side.RIGHT;
     }
 
     /** A block's two ends in the first bound. They are inverted in a backward join, so that they rise with the distance. */

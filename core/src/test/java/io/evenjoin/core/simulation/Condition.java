@@ -44,6 +44,8 @@ enum Condition {
     /** All pairs pass but those of one place. */
     ELSEWHERE,
     BEFORE_AND_ELSEWHERE,
+    /** A second bound on another column, so that no right row is known to match. */
+    BEFORE_AND_LOWER,
     /** A window of time as the band, and equal places as its one alternative. */
     BOX,
     /** Three alternatives without a band. The last is on the key, which may be null, and a filter narrows it. */
@@ -83,6 +85,7 @@ enum Condition {
                         || (OVERLAP.holds(left, right) && (left.id() + right.id()) % 8 == 0)
                         || (left.key() != null && FILTER.holds(left, right));
             case BEFORE_AND_PLACE_OR_WINDOW -> BEFORE.holds(left, right) && PLACE_OR_WINDOW.holds(left, right);
+            case BEFORE_AND_LOWER -> BEFORE.holds(left, right) && right.place() < left.place();
             case ELSEWHERE -> left.place() != right.place();
             case BEFORE_AND_ELSEWHERE -> BEFORE.holds(left, right) && ELSEWHERE.holds(left, right);
             case RANKED_BEFORE -> isAtMost(left.time(), left.place(), right.time(), right.place());
@@ -133,6 +136,7 @@ enum Condition {
                 List.of(bound(LEFT, TIME, TIME, true));
             case LEFT_IN_WINDOW, WINDOW_AND_FILTER, WINDOW_AND_NEAR, WINDOW_UNLESS_ENDLESS, RANKED_WINDOW, BOX ->
                 List.of(bound(RIGHT, TIME, TIME, false), bound(LEFT, TIME, END, false));
+            case BEFORE_AND_LOWER -> List.of(bound(LEFT, TIME, TIME, true), bound(RIGHT, Row.PLACE, Row.PLACE, true));
             case RANKED_BEFORE -> List.of(bound(LEFT, TIME, TIME, false));
             case RIGHT_IN_WINDOW -> List.of(bound(RIGHT, END, TIME, true), bound(LEFT, TIME, TIME, true));
             case OVERLAP -> List.of(bound(LEFT, TIME, END, false), bound(RIGHT, END, TIME, true));
@@ -145,7 +149,7 @@ enum Condition {
                 || this == WINDOW_AND_FILTER
                 || this == BEFORE_AND_FILTER
                 || this == WINDOW_UNLESS_ENDLESS
-                || compareTo(RANKED_BEFORE) >= 0
+                || (compareTo(RANKED_BEFORE) >= 0 && this != BEFORE_AND_LOWER)
                 || readsPlaces();
     }
 

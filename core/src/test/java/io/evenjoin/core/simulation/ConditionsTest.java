@@ -62,8 +62,12 @@ class ConditionsTest {
     @EnumSource(names = {"INNER", "LEFT"})
     void anAsOfJoinFindsPartnersBeyondTheNearestBlocks(JoinType type) {
         Seeds.check(CASES, random -> {
-            Condition condition =
-                    pick(random, Condition.BEFORE_AND_ELSEWHERE, Condition.BEFORE_AND_NEAR, Condition.WINDOW_AND_NEAR);
+            Condition condition = pick(
+                    random,
+                    Condition.BEFORE_AND_ELSEWHERE,
+                    Condition.BEFORE_AND_LOWER,
+                    Condition.BEFORE_AND_NEAR,
+                    Condition.WINDOW_AND_NEAR);
             return check(job(type, Condition.NONE, random).asOf(condition), random);
         });
     }

@@ -111,7 +111,7 @@ public final class InputParquetFile implements AutoCloseable {
             throw new EvenJoinException(
                     ErrorCode.UNREADABLE_COLUMN,
                     file.path()
-                            + " has the LZ4 of fastparquet, which Spark cannot read, and a column that only Spark can, such as one of nanoseconds.",
+                            + " has the LZ4 of fastparquet, which Spark cannot read, and a column that only Spark can, such as a time of day.",
                     "Write it again with zstd, snappy, gzip or lz4_raw.");
         }
     }
