@@ -13,6 +13,9 @@ import java.util.BitSet;
  * can stop it early.
  */
 public final class BatchJoin {
+    /** The most rows on a side of a tile under a condition. */
+    public static final int MAX_RECTANGLE_ROWS = PassingPairs.MAX_BLOCK_ROWS;
+
     private BatchJoin() {}
 
     /** Lists the pairs of an inner join under a condition. It returns no tiles. */

@@ -22,7 +22,7 @@ import java.util.SplittableRandom;
  */
 final class PassingPairs {
     /** The matrix then takes 2 MiB. */
-    private static final int MAX_BLOCK_ROWS = 4096;
+    static final int MAX_BLOCK_ROWS = 4096;
 
     /** A tile stores its rows again. It pays if it has this many pairs for each. */
     private static final int MIN_PAIRS_PER_ROW = 48;

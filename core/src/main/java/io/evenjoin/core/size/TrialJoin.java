@@ -59,10 +59,12 @@ record TrialJoin(JoinSpec spec, TileSizeEstimator estimator) implements Serializ
         return firstPairs(filter, batches).next() instanceof Tile;
     }
 
-    /** Returns the size of the first row group that a tile sample would have if all its pairs passed. */
+    /** Returns the size of the first row group of the largest rectangle that a tile sample could have. */
     StoredSize product(Both<Batch> batches) {
-        Both<Tile.Chunk> chunks = batches.map(
-                batch -> new Tile.Chunk(batch, IntStream.range(0, batch.rows()).toArray(), 0, batch.rows()));
+        Both<Tile.Chunk> chunks = batches.map(batch -> {
+            int rows = Math.min(batch.rows(), BatchJoin.MAX_RECTANGLE_ROWS);
+            return new Tile.Chunk(batch, IntStream.range(0, rows).toArray(), 0, rows);
+        });
         Tile tile = new Tile(chunks.left(), chunks.right());
         Iterator<Tile> only = List.of(tile).iterator();
         return estimator.estimate(() -> only.hasNext() ? only.next() : null, Double.POSITIVE_INFINITY);

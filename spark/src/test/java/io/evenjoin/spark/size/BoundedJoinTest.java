@@ -41,6 +41,9 @@ class BoundedJoinTest {
             SELECT l.k, l.v, r.v w FROM (SELECT if(id %% 2 = 0, -1, id) k, %1$s v FROM range(0, %2$d, 1, 5)) l
             JOIN (SELECT if(id %% 2 = 0, -1, id) k, %1$s v FROM range(0, %2$d, 1, 5)) r ON l.k = r.k""";
 
+    /** A condition under which no large rectangle passes, so that the pairs are listed. */
+    private static final String SCATTERED = " AND xxhash64(l.v, r.v) % 8 <> 0";
+
     private static final Map<String, AtomicLong> WRITTEN = new ConcurrentHashMap<>();
 
     private static SparkSession spark;
@@ -131,7 +134,7 @@ class BoundedJoinTest {
     /** A result that just fits is written. One that is twice too large may be so only by the estimate. */
     @Test
     void aResultThatFillsTheDiskIsRefusedWithItsKeys() {
-        String sql = JOIN.formatted("xxhash64(id)", 2000) + " AND l.v + 1 <> r.v";
+        String sql = JOIN.formatted("xxhash64(id)", 2000) + SCATTERED;
         long bytes = write(sql, ResultLimit.ofFreeSpace(Long.MAX_VALUE));
         write(sql, ResultLimit.ofFreeSpace(bytes), bytes, bytes);
         long free = bytes / 2;
@@ -142,13 +145,21 @@ class BoundedJoinTest {
     @Test
     @KnownBug("weak-lower-bound")
     void aResultOfTwiceTheFreeSpaceIsRefusedBeforeItFillsTheDisk() {
-        String sql = JOIN.formatted("xxhash64(id)", 2000) + " AND l.v + 1 <> r.v";
+        String sql = JOIN.formatted("xxhash64(id)", 2000) + SCATTERED;
         long free = write(sql, ResultLimit.ofFreeSpace(Long.MAX_VALUE)) / 2;
 
         String refused = String.valueOf(catchThrowable(() -> write(sql, ResultLimit.ofFreeSpace(free), free, free)));
 
         validState(refused.contains("RESULT_TOO_LARGE"), "%s", refused);
         assertThat(refused).doesNotContain("filled the disk");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"l.v + 1 <> r.v", "r.v <= l.v"})
+    void neverRefusesRectanglesThatJustFit(String condition) {
+        String sql = JOIN.formatted("xxhash64(id)", 20_000) + " AND " + condition;
+        long bytes = write(sql, ResultLimit.ofFreeSpace(Long.MAX_VALUE));
+        assertThat(write(sql, ResultLimit.ofFreeSpace(bytes))).isPositive();
     }
 
     @Test
