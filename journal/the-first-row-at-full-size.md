@@ -65,6 +65,8 @@ They were not timed one at a time. Each shortens other stages, so this is from t
 | Several splits in one task (`SampleGroups`), with 5,376 splits | `measure` 6.7, `profile` 6.6, merging 3.3 s | one stage of 7.3 s |
 | The workers take tables from 2,000 files on, not 10,000. | the look-back's profile began at 10.2 and 14.3 s | 10.0, 15.7 and 11.4 s, with the left dictionaries seen |
 
+A small job on one quiet machine of 32 cores is unchanged. Three cold joins of `nightly` 0.05 took 10.95 s together before (10.52 to 11.28) and 10.79 s after (10.57 to 10.97), in five runs each, in turn.
+
 ## Why the name node was slow
 
 It was asked too often. A call cost it 0.15 to 0.18 ms of CPU, of which nearly a quarter is on its one reading thread. Four of five stacks of that thread at work were in Java's Kerberos cipher, which looks its algorithms up again for every message.
