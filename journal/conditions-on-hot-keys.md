@@ -10,7 +10,7 @@ All figures are CPU seconds of the command line, in single runs on eight cores o
 | as-of under `<>`, 16 M rows a side | 3.3 times the plain one | 28.9 s | 54.3 s; plain 56.0 | 1.8 s at a tenth, without the condition |
 | the same, planned for 64 cores | not done after 433 s | | 99.4 s; plain 93.1 | |
 | a box, 8 M points | 346 s | 35.1 s | 64.3 s; one window 47.2 | 9.9 s, by hand on cells |
-| an `OR` of two equalities, 1 M rows | a tenth not done after 241 s | 25.4 s | 82.2 s, before the last change below | 2.0 s, by hand as a union |
+| an `OR` of two equalities, 1 M rows | a tenth not done after 241 s | 25.4 s | 82.2 s, and 56.8 after the last change below | 2.0 s, by hand as a union |
 | an `OR` of two far windows, 0.1 M rows | 113 s, five rounds | | 31.0 s, one round; one window 22.9 | |
 
 ## Rectangles
@@ -33,7 +33,8 @@ Under a filter no right row is known to match, so each tile fetched the key's wh
 | **A tile defers just those rows** | The next round routes them, with the right side, to the reduction that there already was. Which rows they are follows from the values alone, so a mapper finds the same again. |
 
 - **Our first version was not done after 150 s when planned for 64 cores.** The driver listed each tile's whole past in order to cut it off. A tile now inherits two blocks that stand for all it lacks.
-- **We first took `right.price > left.price` for a filter.** It is the band's second bound, so it still took six rounds. A second bound now gets a horizon too, if that saves a task's input.
+- **We first took `right.price > left.price` for a filter.** It is the band's second bound, so it still took six rounds. A second bound now gets a horizon too, if that saves a task's input. That took 1.6 M rows from 47 s and six rounds to 31 s and three.
+- **A burst of two distinct times took over 70 s on the driver,** as an independent check found. Such a key falls back to all its blocks, and its tiles then counted every pair against limits that were made for 16 a row.
 - A row without any partner still tests all the rows of its key, one call of the filter at a time.
 
 ## Boxes and branches
@@ -51,7 +52,20 @@ The kernel alone missed the goal of twice one window: the box took 2.01 times as
 
 Together these gave 1.36 and 1.53. They were not measured apart. In a profile of the `OR` at 1 M rows, the tiles' estimates of their output tested random pairs for about a quarter of the time. They now go through the passes sooner.
 
+## Ordinary windows
+
+CPU seconds, alternately with 0.4. The newer build also has other changes, which were not measured apart.
+
+| | 0.4 | now |
+| --- | --- | --- |
+| `attribution` 0.3 | 32.3, 32.2 | 35.0, 32.8 |
+| `look-back` 0.3 | 35.8, 37.1 | 37.0, 39.6 |
+| `day-window` 0.5 | 39.7, 40.1 | 42.7, 44.8 |
+
+**So they are 2 to 12% slower.** In a profile of `day-window`, the matrix of bits has 39 of 929 samples, and its result is no smaller. A window should need a higher share of passing pairs, and the forecast's bound must then follow.
+
 ## What is left
 
+- These still test every pair: a difference of decimals against a column, a difference of floats, an overlap written with `greatest` and `least`, and `startswith`.
 - **An `OR` without a band is still a grid,** so each row is copied to about the square root of the number of tiles: eight on 8 cores, and 90 on a thousand. A shuffle for each branch would be linear, and its padding would need the matches of all.
 - An as-of join uses no alternatives, and a join uses only one `OR` or one second window.
