@@ -34,7 +34,6 @@ Under a filter no right row is known to match, so each tile fetched the key's wh
 
 - **Our first version was not done after 150 s when planned for 64 cores.** The driver listed each tile's whole past in order to cut it off. A tile now inherits two blocks that stand for all it lacks.
 - **We first took `right.price > left.price` for a filter.** It is the band's second bound, so it still took six rounds. A second bound now gets a horizon too, if that saves a task's input. That took 1.6 M rows from 47 s and six rounds to 31 s and three.
-- **A burst of two distinct times took over 70 s on the driver,** as an independent check found. Such a key falls back to all its blocks, and its tiles then counted every pair against limits that were made for 16 a row.
 - A row without any partner still tests all the rows of its key, one call of the filter at a time.
 
 ## Boxes and branches

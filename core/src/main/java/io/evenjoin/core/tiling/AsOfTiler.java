@@ -72,17 +72,6 @@ final class AsOfTiler {
 
     /** @param isFar whether to give the tiles all the blocks that they may need, and not only the nearest */
     AsOfTiler(JoinSpec spec, TaskLimits limits, ShuffleCounts counts, KeyCount key, boolean isFar) {
-        this(spec, limits, counts, key, isFar, mostCandidates(spec, isFar));
-    }
-
-    /** @param mostCandidates must be what the limits were made for, or no tile would seem small enough */
-    private AsOfTiler(
-            JoinSpec spec,
-            TaskLimits limits,
-            ShuffleCounts counts,
-            KeyCount key,
-            boolean isFar,
-            double mostCandidates) {
         this.spec = spec;
         this.limits = limits;
         this.counts = counts;
@@ -92,7 +81,7 @@ final class AsOfTiler {
         isReduced = counts.routes().isReduced(key.hash());
         this.isFar = isFar;
         triesNearest = (spec.hasOpenFilter() || band.bounds().size() == 2) && !isFar && !isReduced;
-        this.mostCandidates = mostCandidates;
+        mostCandidates = mostCandidates(spec, !triesNearest);
     }
 
     /** A far row has shown that the filter seldom passes for it. */
@@ -114,7 +103,7 @@ final class AsOfTiler {
         List<Both<List<ShuffleBlock>>> fetched =
                 tiles.stream().map(NearestBlocks::blocks).toList();
         if (triesNearest && fetched.stream().anyMatch(tile -> rightParts(tile) > 1)) {
-            return new AsOfTiler(spec, limits, counts, key, /* isFar= */ true, mostCandidates).tile(unsorted);
+            return new AsOfTiler(spec, limits, counts, key, /* isFar= */ true).tile(unsorted);
         }
         List<Tiling.TileParts> inParts = fetched.stream()
                 .map(tile -> new Tiling.TileParts(tile.left(), Chunking.even(tile.right(), rightParts(tile))))
