@@ -74,3 +74,45 @@ These are an executor's CPU seconds in `nightly` 2 on two local workers, on a bu
 
 Less inlining looked like a gain of a tenth there. On the cluster, 100 saved 5.5 core-seconds once and cost the tasks perhaps 1.5%, and 60 cost them more than it saved. So it would pay only up to some 300 core-seconds an executor, and lose in a batch, on large machines and in long jobs. We left it.
 What removes the compiler's time is an executor that outlives its job, as in a [batch](../docs/batch.md).
+
+### Under faults
+
+A fault run of three workers, with seed 71, kept all its promises in four episodes: a calm one, a hung disk, an old disk and a loss of power. The slowest job, beside the hung disk, took 74 s, where calm ones took 17 and 20. No run emptied a disk.
+
+## Sixteen workers
+
+`nightly` 80 with seed 80131 ran on 16 workers of two cores and a coordinator of four, with two copies. 0.4.0 generated the tables and ran first. Then the nodes were restarted from the same folders on 0e577230, which also has other changes than local blocks.
+These are all the runs, in their order. Each had 72,892,718,564 rows, and a twentieth of the keys of the second was verified. CPU is a worker's mean.
+One worker was slow in every run: it was hardly idle, and had only 0.05 to 0.41 of the average load.
+
+| | the job, seconds | over the limit | CPU seconds: tasks | compiler | shuffle's threads | data node | tunnels and sampler | stolen | idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 146.1 | 4.7 | 95.1 | 21.3 | 15.2 | 26.5 | 45.0 | 22.7 | 49.5 |
+| 0e577230, just after the restart | 157.0 | 5.1 | 98.5 | 23.0 | 15.7 | 25.4 | 45.2 | 25.1 | 63.4 |
+| 0e577230 | 138.4 | 4.5 | 94.3 | 23.6 | 15.5 | 18.2 | 44.2 | 23.6 | 37.4 |
+| that, with `earlyFetch=true` | 147.9 | 4.8 | 95.8 | 23.9 | 12.0 | 17.8 | 47.2 | 28.4 | 46.8 |
+
+**So the job is not measurably faster, and still at 4.5 to 5.1 times the limit.** Only the data node's CPU has fallen, by 8 s. In the second run the data nodes were cold, where those of 0.4.0 had written the tables, and `join 1` waited 19% of its time for the shuffle; we do not know why.
+With early fetching, `route 1` took 57 s in place of 28, and `join 1` 71 in place of 90. The processors were already busy, so it only moved the work.
+
+`harness/full-size limit` printed this for the third run:
+
+**The limit is 30.9 s.** Each of 16 machines shuffled 2.86 GB, and wrote 2.44 GB to 2 disks, by bare TCP and files. That took 30.9 s on the median machine, and 48.7 s on the last. Its 33.5 CPU seconds and the least computing, 20.0, take 26.8 s of a machine's cores.
+
+**The job took 138.4 s, or 4.5 times the limit.** Its tails were 3.2% of that, and its load ratio 1.45. The largest part, 36%, went to waiting for a processor, chiefly in join 1.
+
+| phase | from | half done | 90% | last | computing | sending | disk | waiting | processors: executor, others, stolen, idle | waited for |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `start` | 0.0 | 7.5 | 7.5 | 7.5 |  |  |  |  |  |  |
+| `profile` | 7.5 | 14.1 | 14.7 | 17.6 | 28% | 15% | 1% | 55% | 65%, 9%, 7%, 19% | no task 26%, processor 24%, input 15%, name node 4%, local disk 1% |
+| `disks` | 17.7 | 17.8 | 17.9 | 18.0 | 2% | 0% | 0% | 98% | 76%, 0%, 18%, 9% | no task 96%, other 2% |
+| `sizes` | 18.0 | 18.5 | 19.1 | 19.8 | 17% | 6% | 0% | 77% | 68%, 6%, 15%, 11% | no task 62%, processor 15%, input 6% |
+| `route 1` | 19.8 | 45.6 | 46.9 | 47.6 | 65% | 4% | 0% | 31% | 83%, 8%, 4%, 4% | processor 17%, no task 14%, collector 4%, input 4% |
+| `join 1` | 47.7 | 136.9 | 137.7 | 137.7 | 35% | 4% | 9% | 51% | 55%, 30%, 11%, 4% | processor 48%, result 9%, collector 5%, shuffle 4%, no task 2% |
+| `commit` | 137.7 | 138.4 | 138.4 | 138.4 |  |  |  |  |  |  |
+
+- `profile`: one worker finished 3.5 s after the median: a slower or busier machine, with 4.65 times as long waiting for a processor, for 0.00 times the bytes.
+- `sizes`: one worker finished 1.2 s after the median: a slower or busier machine, with 4.29 times as long waiting for a processor, for 1.00 times the bytes.
+- `route 1`: another worker finished 2.1 s after the median: a slower or busier machine, with 1.23 times as long waiting for a processor, for 0.90 times the bytes.
+
+**What stands in the way.** Twice the limit is 124 core-seconds a worker. The tunnels, our sampler and the host take 68 of those, and the tasks alone 94, where their least is 20. So on these machines no coordination can reach it: the tasks must compute less, or make fewer bytes.
