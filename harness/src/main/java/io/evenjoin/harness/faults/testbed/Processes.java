@@ -15,6 +15,11 @@ record Processes(List<String> machines) {
         Shell.run("for pass in 1 2; do kill -%s $(%s) || true; done".formatted(name, list()));
     }
 
+    /** Signals only once: while Spark handles a notice it restores the default action, so a second one would kill it. */
+    void giveNotice() {
+        Shell.run("kill -PWR $(%s) || true".formatted(list()));
+    }
+
     void kill() {
         Shell.run("while kill -KILL $(%s); do sleep 0.05; done".formatted(list()));
     }

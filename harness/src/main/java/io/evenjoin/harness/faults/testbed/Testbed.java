@@ -109,7 +109,7 @@ public final class Testbed implements Machines, AutoCloseable {
                 yield () -> {};
             }
             case DECOMMISSION -> {
-                processes.signal("PWR");
+                processes.giveNotice();
                 yield () -> inject(FaultKind.KILL, targets).run();
             }
             case REPLACE_INPUT, SHORTEN_INPUT -> throw new IllegalArgumentException(kind + " strikes no machine");
