@@ -51,7 +51,9 @@ private object Branches extends PredicateHelper {
     val (ofOneSide, ofPairs) = splitConjunctivePredicates(branch).partition(sides.of(_).nonEmpty)
     def band = new BandFinder(ofPairs.asJava, java.util.Optional.empty(), sides).candidates.get(0).asScala.toSeq
     def ofTest = ofOneSide.headOption.toSeq.flatMap { test =>
-      equal(Both.of(side => if (sides.of(test).contains(side)) If(test, Literal(0L), Literal(null, LongType)) else Literal(0L)))
+      equal(Both.of(side =>
+        if (sides.of(test).contains(side)) If(test, Literal(0L), Literal(null, LongType)) else Literal(0L)
+      ))
     }
     Seq(ofEqualities(ofPairs, sides), band, ofTest).find(_.nonEmpty).getOrElse(Nil)
   }
@@ -65,7 +67,8 @@ private object Branches extends PredicateHelper {
       side <- sides.ofOpposite(a, b) if a.dataType == b.dataType
       ranks <- Ranks.common(a, b, sides.scale)
       // A rank is the same for the two zeros, and for all NaNs.
-      hashed = if (ranks.mayTie && ValueEncoding.of(a.dataType) != ValueEncoding.NANOS) identity[Expression] _ else ranks.of
+      hashed =
+        if (ranks.mayTie && ValueEncoding.of(a.dataType) != ValueEncoding.NANOS) identity[Expression] _ else ranks.of
     } yield (Both.of[Expression](each => hashed(if (each == side) a else b)), nullsEqual)
     def hash(side: Side) = {
       val all = new XxHash64(parts.map(_._1.on(side)))
@@ -75,7 +78,8 @@ private object Branches extends PredicateHelper {
     if (parts.isEmpty) Nil else equal(Both.of(hash(_)))
   }
 
-  private def equal(values: Both[Expression]): Seq[Inequality] = Side.values.toSeq.map(Inequality(_, values, strict = false, LongType))
+  private def equal(values: Both[Expression]): Seq[Inequality] =
+    Side.values.toSeq.map(Inequality(_, values, strict = false, LongType))
 
   private def cannotFail(value: Expression): Boolean = value.children.forall(cannotFail) && (value match {
     case call: StaticInvoke => call.staticObject == classOf[BandValues]

@@ -24,7 +24,8 @@ object Ranks {
       case (BYTE | SHORT | INT | LONG | DECIMAL, _) => Ranks(identity, mayTie = false)
       case (FLOAT | DOUBLE, _) => Ranks(value => call("rank", Cast(value, DoubleType)), mayTie = false)
       case (NANOS, _) => Ranks(call("rankOfTime", _), mayTie = true)
-      case (_, wide: DecimalType) if Seq(a, b).forall(magnitude(_).bigDecimal.movePointRight(wide.scale).doubleValue < MaxUnscaled) =>
+      case (_, wide: DecimalType)
+          if Seq(a, b).forall(magnitude(_).bigDecimal.movePointRight(wide.scale).doubleValue < MaxUnscaled) =>
         Ranks(call("unscaled", _, Literal(wide.scale)), mayTie = false)
       case (_, wide: DecimalType) => Ranks(ofDecimal(_, wide.scale, scale), mayTie = true)
       case (_, text: StringType) if SinceSpark40.isBinaryStable(text) =>
@@ -44,7 +45,9 @@ object Ranks {
 
   /** The binary values that they rank on a scale. Such a value is null where it throws. */
   def scaledIn(expressions: java.util.List[Expression]): java.util.List[Expression] =
-    Expressions.list(onScales(expressions).map(_._2).distinct.map(value => NullOnError(value, errors = None): Expression))
+    Expressions.list(onScales(expressions).map(_._2).distinct.map(value =>
+      NullOnError(value, errors = None): Expression
+    ))
 
   private val MaxUnscaled = 9e18
 

@@ -51,8 +51,9 @@ object SizeResultsByRows extends Rule[LogicalPlan] {
   /** Returns whether the plan's statistics have changed. */
   private def correct(plan: LogicalPlan): Boolean = plan match {
     case table: LogicalRelation =>
-      val larger = Some(table.relation).collect { case files: HadoopFsRelation if mayPassForSmall(table, files) => values(files) }
-        .filter(_ > table.stats.sizeInBytes)
+      val larger =
+        Some(table.relation).collect { case files: HadoopFsRelation if mayPassForSmall(table, files) => values(files) }
+          .filter(_ > table.stats.sizeInBytes)
       larger.foreach(bytes => PlanStatistics.set(table, Some(table.stats.copy(sizeInBytes = bytes))))
       larger.nonEmpty
     case _ =>
@@ -64,7 +65,9 @@ object SizeResultsByRows extends Rule[LogicalPlan] {
   /** A query may select a single column. */
   private def mayPassForSmall(table: LogicalRelation, files: HadoopFsRelation): Boolean =
     (ScannedFiles.mayChange(files.location) || files.location.isInstanceOf[ListedFiles]) &&
-      table.stats.sizeInBytes <= (BigInt(conf.autoBroadcastJoinThreshold) * files.schema.defaultSize / 8).max(Setting.MIN_JOIN_BYTES.number(conf))
+      table.stats.sizeInBytes <= (BigInt(conf.autoBroadcastJoinThreshold) * files.schema.defaultSize / 8).max(
+        Setting.MIN_JOIN_BYTES.number(conf)
+      )
 
   private def values(table: HadoopFsRelation): BigInt = {
     // The query may leave out a partition that cannot be listed.
@@ -83,7 +86,11 @@ object SizeResultsByRows extends Rule[LogicalPlan] {
   private def rowsOf(file: FileStatus, hadoop: => Configuration): Long = {
     val input = new InputFile(file.getPath.toUri, file.getLen)
     Option(knownRows.get(input)).orElse(Try {
-      val rows = InputParquetFile.inspect[java.lang.Long](input, hadoop, (footer: Footer) => Optional.of(Long.box(footer.rowGroupRows.sum))).get
+      val rows = InputParquetFile.inspect[java.lang.Long](
+        input,
+        hadoop,
+        (footer: Footer) => Optional.of(Long.box(footer.rowGroupRows.sum))
+      ).get
       knownRows.put(input, rows)
       rows
     }.toOption).fold(0L)(_.longValue)

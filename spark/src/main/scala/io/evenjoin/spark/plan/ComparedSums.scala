@@ -29,14 +29,18 @@ object ComparedSums extends Rule[LogicalPlan] {
 
   /** Whether the function's last digits depend on the order of its rows. */
   def addsDoubles(function: AggregateFunction): Boolean = function match {
-    case _: Sum | _: Average | _: CentralMomentAgg | _: Covariance | _: PearsonCorrelation => function.dataType == DoubleType
+    case _: Sum | _: Average | _: CentralMomentAgg | _: Covariance | _: PearsonCorrelation =>
+      function.dataType == DoubleType
     case _ => function.isInstanceOf[RegrSlope] || function.isInstanceOf[RegrIntercept]
   }
 
   /** Whether an operator of this plan has a sum that is compared with itself. */
   private[plan] def hasOne(plan: LogicalPlan): LogicalPlan => Boolean = {
     val sums = new Query(plan).comparedWithThemselves.flatten.toSet
-    node => sums.nonEmpty && node.expressions.exists(_.exists(PartialFunction.cond(_) { case sum: AggregateExpression => sums(sum.resultId) }))
+    node =>
+      sums.nonEmpty && node.expressions.exists(_.exists(PartialFunction.cond(_) { case sum: AggregateExpression =>
+        sums(sum.resultId)
+      }))
   }
 
   private final class Query(plan: LogicalPlan) {
@@ -45,10 +49,16 @@ object ComparedSums extends Rule[LogicalPlan] {
 
     /** A common table that was not inlined has several uses. */
     private val uses: Seq[Use] = for {
-      (node, place) <- (nodes ++ commonTables.values.flatMap(_.collectWithSubqueries { case each => each })).zipWithIndex
+      (node, place) <-
+        (nodes ++ commonTables.values.flatMap(_.collectWithSubqueries { case each => each })).zipWithIndex
       sum <- node.expressions.flatMap(_.collect { case each: AggregateExpression => each })
       function = sum.aggregateFunction if addsDoubles(function)
-    } yield Use(sum.resultId, Kind(function.getClass, columnsBehind(function.children), columnsBehind(groupsOf(node))), node, place)
+    } yield Use(
+      sum.resultId,
+      Kind(function.getClass, columnsBehind(function.children), columnsBehind(groupsOf(node))),
+      node,
+      place
+    )
 
     def tag(): Unit = {
       for (use <- uses if use.operator.isStreaming && compared.exists(_(use.id))) CheckStoredSums.tag(use.operator)
@@ -77,7 +87,9 @@ object ComparedSums extends Rule[LogicalPlan] {
     private lazy val comparisons: Seq[Seq[Set[ExprId]]] =
       tests.map(_.collect { case operand @ (_: Attribute | _: SubqueryExpression) => operand }.distinct)
         .filter(_.size > 1).map(_.map(operand => sumsBehind(Seq(operand)))) ++
-        nodes.collect { case sides: SetOperation => sides.children.map(_.output).transpose }.flatten.map(_.map(column => sumsBehind(Seq(column))))
+        nodes.collect { case sides: SetOperation => sides.children.map(_.output).transpose }.flatten.map(_.map(column =>
+          sumsBehind(Seq(column))
+        ))
 
     private lazy val groupsOverUnions: Seq[Set[ExprId]] =
       nodes.filter(_.containsPattern(UNION)).flatMap {
@@ -87,6 +99,8 @@ object ComparedSums extends Rule[LogicalPlan] {
       }.map(group => sumsBehind(Seq(group)))
 
     private def sumsBehind(values: Seq[Expression]): Set[ExprId] =
-      behind(values).collect { case sum: AggregateExpression if addsDoubles(sum.aggregateFunction) => sum.resultId }.toSet
+      behind(values).collect {
+        case sum: AggregateExpression if addsDoubles(sum.aggregateFunction) => sum.resultId
+      }.toSet
   }
 }

@@ -2,7 +2,14 @@ package io.evenjoin.spark.statement
 
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation
-import org.apache.spark.sql.catalyst.plans.logical.{CTERelationRef, LeafNode, LocalRelation, LogicalPlan, OneRowRelation, Range}
+import org.apache.spark.sql.catalyst.plans.logical.{
+  CTERelationRef,
+  LeafNode,
+  LocalRelation,
+  LogicalPlan,
+  OneRowRelation,
+  Range
+}
 import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, FileTable}
@@ -11,10 +18,14 @@ import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, File
 private[spark] object TableNames {
 
   /** None stands for a source that may read anything, such as an RDD or a connector. */
-  def in(query: LogicalPlan): Seq[Option[String]] = query.collectWithSubqueries { case leaf: LeafNode => leaf }.flatMap {
+  def in(query: LogicalPlan): Seq[Option[String]] = query.collectWithSubqueries { case leaf: LeafNode =>
+    leaf
+  }.flatMap {
     case _: Range | _: OneRowRelation | _: LocalRelation | _: CTERelationRef => Nil
     case scan: LogicalRelation =>
-      Seq(Some(scan.relation).collect { case files: HadoopFsRelation => scan.catalogTable.fold(pathsOf(files))(_.qualifiedName) })
+      Seq(Some(scan.relation).collect { case files: HadoopFsRelation =>
+        scan.catalogTable.fold(pathsOf(files))(_.qualifiedName)
+      })
     case scan: HiveTableRelation => Seq(Some(scan.tableMeta.qualifiedName))
     case scan: DataSourceV2Relation =>
       Seq(Some(scan.table).collect {
@@ -27,5 +38,7 @@ private[spark] object TableNames {
 
   /** A pattern stands for whatever it matches. */
   private def pathsOf(files: HadoopFsRelation): String =
-    CaseInsensitiveMap(files.options).get("path").filter(_.exists("*?[{".contains(_))).getOrElse(files.location.rootPaths.map(_.toString).sorted.mkString(","))
+    CaseInsensitiveMap(files.options).get(
+      "path"
+    ).filter(_.exists("*?[{".contains(_))).getOrElse(files.location.rootPaths.map(_.toString).sorted.mkString(","))
 }
