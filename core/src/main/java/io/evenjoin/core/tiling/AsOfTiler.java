@@ -70,8 +70,22 @@ final class AsOfTiler {
     private long rowsAffordable;
     private boolean tooCoarse;
 
-    /** @param isFar whether to give the tiles all the blocks that they may need, and not only the nearest */
+    /** @param isFar whether the key's left rows have found no partner among the nearest blocks */
     AsOfTiler(JoinSpec spec, TaskLimits limits, ShuffleCounts counts, KeyCount key, boolean isFar) {
+        this(spec, limits, counts, key, isFar, mostCandidates(spec, isFar));
+    }
+
+    /**
+     * @param isFar whether to give the tiles all the blocks that they may need, and not only the nearest
+     * @param mostCandidates as counted for the limits. With more, no tile would ever be small enough.
+     */
+    private AsOfTiler(
+            JoinSpec spec,
+            TaskLimits limits,
+            ShuffleCounts counts,
+            KeyCount key,
+            boolean isFar,
+            double mostCandidates) {
         this.spec = spec;
         this.limits = limits;
         this.counts = counts;
@@ -81,7 +95,7 @@ final class AsOfTiler {
         isReduced = counts.routes().isReduced(key.hash());
         this.isFar = isFar;
         triesNearest = (spec.hasOpenFilter() || band.bounds().size() == 2) && !isFar && !isReduced;
-        mostCandidates = mostCandidates(spec, !triesNearest);
+        this.mostCandidates = mostCandidates;
     }
 
     /** A far row has shown that the filter seldom passes for it. */
@@ -103,7 +117,7 @@ final class AsOfTiler {
         List<Both<List<ShuffleBlock>>> fetched =
                 tiles.stream().map(NearestBlocks::blocks).toList();
         if (triesNearest && fetched.stream().anyMatch(tile -> rightParts(tile) > 1)) {
-            return new AsOfTiler(spec, limits, counts, key, /* isFar= */ true).tile(unsorted);
+            return new AsOfTiler(spec, limits, counts, key, /* isFar= */ true, mostCandidates).tile(unsorted);
         }
         List<Tiling.TileParts> inParts = fetched.stream()
                 .map(tile -> new Tiling.TileParts(tile.left(), Chunking.even(tile.right(), rightParts(tile))))

@@ -195,6 +195,22 @@ class AsOfTest {
                 .isOne();
     }
 
+    /** A tile has too many equally near right rows, which finer ranges cannot separate. The filter still passes often. */
+    @Test
+    void tiedTimesUnderAFilterAreNotPartitionedAgainAndAgain() {
+        Both<Table> tables = Both.of(side -> Table.evenlySplit(
+                IntStream.range(0, 5000)
+                        .mapToObj(id -> new Row(1L, 0, id, id / 2 % 2 + side.of(0, 1), 0))
+                        .toList(),
+                4));
+        Job job = new Job(JoinType.LEFT, Condition.NONE, false, new Tuning(4, 64 << 20, 256, 1024, 16, 4), tables)
+                .asOf(BEFORE_AND_FILTER);
+        check(job, new double[] {1, 1, 1, 1}, new Random(1), cluster -> {
+            cluster.run(job.profile());
+            assertThat(cluster.rounds()).isLessThanOrEqualTo(3);
+        });
+    }
+
     @Test
     void hillClimbingFindsNoInputThatBreaksTheBound() {
         List<Double> worst = Seeds.check(24, this::climb).stream().sorted().toList();
