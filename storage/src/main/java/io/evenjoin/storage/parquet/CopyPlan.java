@@ -161,7 +161,9 @@ final class CopyPlan {
         double copied = straight.stream().mapToDouble(Chunk::decodedBytes).sum();
         double all =
                 part.group().chunks().stream().mapToDouble(Chunk::decodedBytes).sum();
-        return part.share() * storedBytes >= MIN_GROUP_BYTES
+        // Each task that thinned a part of such a chunk would hold the whole dictionary.
+        return straight.stream().noneMatch(Chunk::sharesDictionary)
+                && part.share() * storedBytes >= MIN_GROUP_BYTES
                 && CopyPolicy.areEnough(part.rows(), part.group().rows())
                 && copied >= MIN_COPIED_PART * all;
     }

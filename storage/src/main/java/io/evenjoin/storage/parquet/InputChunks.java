@@ -52,6 +52,9 @@ public interface InputChunks extends StoredRows.Files {
         /** About how large it is as a batch. */
         long decodedBytes();
 
+        /** Whether its dictionary is so large that the tasks which decode parts of its row group share one copy. */
+        boolean sharesDictionary();
+
         /** The length of a FIXED_LEN_BYTE_ARRAY. */
         int typeLength();
 

@@ -41,12 +41,17 @@ final class GroupMemory {
             allBytes += chunk.getTotal_uncompressed_size();
         }
         memory.expectRows(allBytes / group.getNum_rows());
-        if (rows < group.getNum_rows() && dictionaryBytes >= MIN_SHARED_BYTES) {
+        if (areShared(dictionaryBytes, group, rows)) {
             shared = SharedDictionaries.join(footer.index(), Footer.startOf(chunks.get(0)));
             memory.expectShared(shared, dictionaryBytes);
             dictionaryBytes = 0;
         }
         memory.expect(dictionaryBytes + pageBytes);
+    }
+
+    /** Whether the readers of so many of a row group's rows share dictionaries of that size. */
+    static boolean areShared(long dictionaryBytes, RowGroup group, long rows) {
+        return rows < group.getNum_rows() && dictionaryBytes >= MIN_SHARED_BYTES;
     }
 
     void expectPage(long bytes) {

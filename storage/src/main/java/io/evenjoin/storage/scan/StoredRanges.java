@@ -108,6 +108,11 @@ public record StoredRanges(
         }
 
         @Override
+        public boolean sharesDictionary() {
+            return GroupMemory.areShared(ColumnChunkSizes.dictionaryBytes(metadata), group, rows);
+        }
+
+        @Override
         public int typeLength() {
             return source.element().getType_length();
         }

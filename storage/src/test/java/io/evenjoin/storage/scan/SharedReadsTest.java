@@ -9,14 +9,24 @@ import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.DictionaryColumn;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.StoredRows;
+import io.evenjoin.core.result.CopyPolicy;
+import io.evenjoin.core.result.ResultColumn;
+import io.evenjoin.storage.parquet.ResultField;
+import io.evenjoin.storage.parquet.ResultLayout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -91,6 +101,28 @@ class SharedReadsTest {
             assertThat(second.heldBytes()).isLessThan(8 << 20);
             assertThat(ofSecond.shared).hasSize(1).isEqualTo(ofFirst.shared);
         }
+    }
+
+    @Test
+    void aWriterLeavesASharedDictionaryToTheReaders() throws IOException {
+        InputFile input = largeDictionary(longText("a"));
+        ResultLayout layout = new ResultLayout(
+                MessageTypeParser.parseMessageType("message m { optional binary text (STRING); }"),
+                Map.of(),
+                List.of(new ResultField.Flat(new ResultColumn(Side.LEFT, 0))));
+        IntPredicate takesStraight = rows -> layout.with(CopyPolicy.Mode.AUTO)
+                .copyPolicy()
+                .test()
+                .wants(
+                        Side.LEFT,
+                        new StoredRows(
+                                new StoredRanges(
+                                        List.of(new RowRange(input, ROWS, 0, rows)), COLUMNS.subList(1, 2), 0, hadoop),
+                                List.of(0),
+                                (columns, wanted) -> Collections.emptyIterator()));
+
+        assertThat(takesStraight.test(ROWS)).isTrue();
+        assertThat(takesStraight.test(ROWS / 2)).isFalse();
     }
 
     @Test
