@@ -161,8 +161,8 @@ final class CopyPlan {
         double copied = straight.stream().mapToDouble(Chunk::decodedBytes).sum();
         double all =
                 part.group().chunks().stream().mapToDouble(Chunk::decodedBytes).sum();
-        // Each task that thinned a part of such a chunk would hold the whole dictionary.
-        return straight.stream().noneMatch(Chunk::sharesDictionary)
+        // Only a reader that decodes asks for the memory of a dictionary, or shares it.
+        return straight.stream().noneMatch(Chunk::isPartWithLargeDictionary)
                 && part.share() * storedBytes >= MIN_GROUP_BYTES
                 && CopyPolicy.areEnough(part.rows(), part.group().rows())
                 && copied >= MIN_COPIED_PART * all;

@@ -52,8 +52,8 @@ public interface InputChunks extends StoredRows.Files {
         /** About how large it is as a batch. */
         long decodedBytes();
 
-        /** Whether its dictionary is so large that the tasks which decode parts of its row group share one copy. */
-        boolean sharesDictionary();
+        /** Whether other tasks read the rest of its row group, and its dictionary is too large for each to hold one unasked. */
+        boolean isPartWithLargeDictionary();
 
         /** The length of a FIXED_LEN_BYTE_ARRAY. */
         int typeLength();

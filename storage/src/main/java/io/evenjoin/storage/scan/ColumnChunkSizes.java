@@ -49,6 +49,12 @@ final class ColumnChunkSizes {
         return (long) (Math.min(1, part) * (double) chunk.getTotal_uncompressed_size());
     }
 
+    /** The same for a chunk whose data pages have only ids. Those hardly shrink, unlike the dictionary. */
+    static long dictionaryBytesBesideIds(ColumnMetaData chunk) {
+        long ids = Footer.startOf(chunk) + chunk.getTotal_compressed_size() - chunk.getData_page_offset();
+        return chunk.getTotal_uncompressed_size() - ids;
+    }
+
     /** The writers that do not count their pages make few. */
     private static long dataPages(ColumnMetaData chunk) {
         long pages = chunk.isSetEncoding_stats()

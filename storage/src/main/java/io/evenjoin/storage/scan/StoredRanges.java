@@ -108,8 +108,11 @@ public record StoredRanges(
         }
 
         @Override
-        public boolean sharesDictionary() {
-            return GroupMemory.areShared(ColumnChunkSizes.dictionaryBytes(metadata), group, rows);
+        public boolean isPartWithLargeDictionary() {
+            long bytes = promisesOnlyIds()
+                    ? ColumnChunkSizes.dictionaryBytesBesideIds(metadata)
+                    : ColumnChunkSizes.dictionaryBytes(metadata);
+            return GroupMemory.areShared(bytes, group, rows);
         }
 
         @Override

@@ -21,11 +21,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,8 +106,20 @@ class SharedReadsTest {
     }
 
     @Test
-    void aWriterLeavesASharedDictionaryToTheReaders() throws IOException {
-        InputFile input = largeDictionary(longText("a"));
+    void aWriterLeavesALargeDictionaryToTheReadersThoughItIsStoredSmall() throws IOException {
+        int all = 1_200_000;
+        Random random = new Random(1);
+        List<String> texts =
+                IntStream.range(0, 400_000).mapToObj(id -> "x".repeat(100) + id).toList();
+        InputFile input = TwoColumns.write(
+                scratch.resolve("f"),
+                all,
+                id -> texts.get(random.nextInt(texts.size())),
+                builder -> builder.withDictionaryPageSize(64 << 20)
+                        .withRowGroupSize(1L << 30)
+                        .withPageRowCountLimit(all)
+                        .withPageSize(1 << 28)
+                        .withCompressionCodec(CompressionCodecName.ZSTD));
         ResultLayout layout = new ResultLayout(
                 MessageTypeParser.parseMessageType("message m { optional binary text (STRING); }"),
                 Map.of(),
@@ -117,12 +131,12 @@ class SharedReadsTest {
                         Side.LEFT,
                         new StoredRows(
                                 new StoredRanges(
-                                        List.of(new RowRange(input, ROWS, 0, rows)), COLUMNS.subList(1, 2), 0, hadoop),
+                                        List.of(new RowRange(input, all, 0, rows)), COLUMNS.subList(1, 2), 0, hadoop),
                                 List.of(0),
                                 (columns, wanted) -> Collections.emptyIterator()));
 
-        assertThat(takesStraight.test(ROWS)).isTrue();
-        assertThat(takesStraight.test(ROWS / 2)).isFalse();
+        assertThat(takesStraight.test(all)).isTrue();
+        assertThat(takesStraight.test(all / 2)).isFalse();
     }
 
     @Test
