@@ -161,7 +161,9 @@ final class CopyPlan {
         double copied = straight.stream().mapToDouble(Chunk::decodedBytes).sum();
         double all =
                 part.group().chunks().stream().mapToDouble(Chunk::decodedBytes).sum();
-        return part.share() * storedBytes >= MIN_GROUP_BYTES
+        // Only a reader that decodes asks for the memory of a dictionary, or shares it.
+        return straight.stream().noneMatch(Chunk::isPartWithLargeDictionary)
+                && part.share() * storedBytes >= MIN_GROUP_BYTES
                 && CopyPolicy.areEnough(part.rows(), part.group().rows())
                 && copied >= MIN_COPIED_PART * all;
     }

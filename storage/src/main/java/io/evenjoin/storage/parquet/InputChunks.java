@@ -52,6 +52,9 @@ public interface InputChunks extends StoredRows.Files {
         /** About how large it is as a batch. */
         long decodedBytes();
 
+        /** Whether other tasks read the rest of its row group, and its dictionary is too large for each to hold one unasked. */
+        boolean isPartWithLargeDictionary();
+
         /** The length of a FIXED_LEN_BYTE_ARRAY. */
         int typeLength();
 

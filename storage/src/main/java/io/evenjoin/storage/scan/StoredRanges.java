@@ -108,6 +108,14 @@ public record StoredRanges(
         }
 
         @Override
+        public boolean isPartWithLargeDictionary() {
+            long bytes = promisesOnlyIds()
+                    ? ColumnChunkSizes.dictionaryBytesBesideIds(metadata)
+                    : ColumnChunkSizes.dictionaryBytes(metadata);
+            return GroupMemory.areShared(bytes, group, rows);
+        }
+
+        @Override
         public int typeLength() {
             return source.element().getType_length();
         }
