@@ -7,6 +7,7 @@ import io.evenjoin.core.shuffle.Homes;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.task.ClaimableUnits;
 import io.evenjoin.core.task.Task;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.MapOutputFile;
 import io.evenjoin.spark.shim.MapStage;
 import io.evenjoin.spark.stage.TaskReports;
@@ -59,10 +60,14 @@ public final class EarlyFetch implements Serializable, AutoCloseable {
         reports = TaskReports.to(spark, log::add);
     }
 
-    /** For a shuffle whose buckets will be claimed. It is {@link #NONE} where the blocks cannot be fetched so. */
+    /**
+     * For a shuffle whose buckets will be claimed. It is {@link #NONE} where the blocks cannot be fetched so, and under a
+     * quota of local disk, which the free space does not show.
+     */
     public static EarlyFetch of(SparkContext spark, Routes routes, int mappers, int workers) {
         boolean isPossible = routes.round() > 0
                 && routes.buckets() > 0
+                && Setting.LOCAL_DISK_BYTES.number(SQLConf.get()) <= 0
                 && !MapStage.isShuffleRemote()
                 && !spark.getConf().getBoolean("spark.shuffle.useOldFetchProtocol", false);
         return isPossible && Boolean.parseBoolean(SQLConf.get().getConfString(SWITCH, "false"))

@@ -127,6 +127,27 @@ class EarlyFetchTest {
 
         assertThat(localBytes(true)).isGreaterThan(localBytes(false));
 
+        awaitNoCopies();
+    }
+
+    @Test
+    void aQuotaOfLocalDiskGetsNoCopies() throws InterruptedException {
+        cluster.awaitExecutors(WORKERS);
+        awaitNoCopies();
+        File seen = folder.resolve("seen").toFile();
+        UDF1<Object, Boolean> looking = any -> copies().isEmpty() || seen.createNewFile() || seen.exists();
+        spark.udf().register("looks", udf(looking, BooleanType));
+        spark.conf().set(Setting.LOCAL_DISK_BYTES.key(), 1L << 40);
+        try {
+            assertThat(written(JOIN + " AND looks(l.id + r.id)")).isEqualTo(expected);
+        } finally {
+            spark.conf().unset(Setting.LOCAL_DISK_BYTES.key());
+        }
+
+        assertThat(seen).doesNotExist();
+    }
+
+    private static void awaitNoCopies() throws InterruptedException {
         while (JavaSparkContext.fromSparkContext(spark.sparkContext())
                         .parallelize(List.of(1, 2, 3, 4, 5, 6), 6)
                         .map(any -> copies().size())
