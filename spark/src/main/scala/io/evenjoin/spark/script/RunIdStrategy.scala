@@ -23,16 +23,27 @@ import scala.util.Try
  *   a write of files that gets our commit, on a local disk or HDFS     keeps the id, whichever writer makes the files
  *   any other write                                                    is refused
  *   a command that deletes rows, or takes them from under their name   is refused
- *   a query, or a command that only defines or describes something     runs
+ *   a query, or a command that is known to leave every row as it is    runs
+ *   any other command                                                  is refused
  * }}}
  */
 object RunIdStrategy extends SparkStrategy with SQLConfHelper {
 
-  /** By name, since some are Hive's or Delta's, and others differ between lines of Spark. */
-  private val Writes =
-    ("(SaveIntoDataSource|InsertIntoDataSource|LoadData|CreateHiveTableAsSelect|CreateDeltaTable|MergeInto|Update|CloneTable|RestoreTable)Command" +
-      "|InsertOnlyMerge|MergeIntoTable|UpdateTable").r
+  /** Commands that leave every row as it is. By name, since some are Delta's or Iceberg's, and others differ between lines of Spark. */
+  private val KeepsRows = Seq(
+    "(Show|Describe|List|Analyze|Refresh|Cache|Uncache|CommentOn)[A-Z].*|(Extended|Streaming)?Explain(NewTable)?",
+    "Noop|Set|Reset|ClearCache|Add(Jars|Files|Archives)|Set(Catalog|CatalogAndNamespace|Path|Variable)|(Declare|Open|Fetch|Close)Cursor",
+    "(Create|Drop)(Variable|Index|(SQL|UserDefined)?Function|(Temp|Metric|Iceberg)?View)|CreateTempViewUsing|AlterView(As|SchemaBinding)",
+    "Create(Database|Namespace|(DataSource)?Table|TableLike)|RepairTable|RecoverPartitions",
+    "SetNamespace(Collation|Location)?|AlterDatabaseSetLocation|(Set|Unset|Alter)(Database|Namespace|Table|View)(Set|Unset|SerDe)?Properties",
+    "(AlterTable)?(AddColumns|AddPartitions?|ChangeColumn(Comments)?|(Add|AddCheck|Drop)Constraint|ClusterBy|Collation)|AlterColumns?|RenameColumn",
+    "(Add|Drop|Replace)PartitionField|(Set|Drop)IdentifierFields|SetWriteDistributionAndOrdering|CreateOrReplaceTag|DropTag",
+    "OptimizeTable|VacuumTable|DeltaReorgTable|DeltaGenerate|ConvertToDelta",
+    // The write inside it is planned and checked by itself.
+    "InsertIntoDataSourceDir"
+  ).mkString("(?:", "|", ")(?:Command)?\\$?").r
 
+  /** These only get a better message. */
   private val Removals =
     ("(Truncate(Delta)?Table|DropTable|AlterTableDropPartition|AlterTableRename(Partition)?|AlterTableSetLocation|DropDatabase|Delete)Command" +
       "|Truncate(Table|Partition)|Drop(Table|Partitions|Namespace)|Rename(Table|Partitions)|ReplaceTable|SetTableLocation|DeleteFromTable(WithFilters)?").r
@@ -52,13 +63,14 @@ object RunIdStrategy extends SparkStrategy with SQLConfHelper {
     case _: V2WriteCommand | _: V2CreateTableAsSelectPlan | _: DataWritingCommand => throw notOurs(plan)
     case _: Command =>
       plan.nodeName match {
-        case Writes(_*) => throw notOurs(plan)
-        case Removals(_*) if !isOfAView(plan) =>
+        case KeepsRows(_*) =>
+        case _ if isOfAView(plan) =>
+        case Removals(_*) =>
           throw refusal(
             s"${plan.nodeName} removes rows, and a retry would run it again and then skip the write that follows",
             "In place of a TRUNCATE, DELETE or DROP and an INSERT, write one INSERT OVERWRITE, or saveAsTable in the mode overwrite. " +
               s"Otherwise unset ${Setting.RUN_ID.key} for this statement, and for any write that fills its table again.")
-        case _ =>
+        case _ => throw notOurs(plan)
       }
     case _ =>
   }

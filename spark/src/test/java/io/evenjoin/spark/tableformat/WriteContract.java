@@ -101,6 +101,21 @@ abstract class WriteContract extends CommitContract {
     }
 
     @Test
+    void aRunIdAllowsOnlyCommandsThatAreKnownToKeepTheRows() {
+        SparkSession session = lake.newSession();
+        session.conf().set(Setting.RUN_ID.key(), "monday");
+        Lake.Table table = lake.table("defined_under_run_id");
+
+        session.sql(table.text("CREATE TABLE IF NOT EXISTS $t (a LONG) $using"));
+        session.sql(table.text("ALTER TABLE $t ADD COLUMN b LONG"));
+        session.sql(table.text("ALTER TABLE $t SET TBLPROPERTIES ('team' = 'ads')"));
+        session.sql(table.text("DESCRIBE TABLE $t"));
+
+        assertThatThrownBy(() -> session.sql(table.text("ALTER TABLE $t DROP COLUMN b")))
+                .hasMessageContaining("[UNSUPPORTED_WRITE]");
+    }
+
+    @Test
     void aRunIdRefusesAnAppendToAMissingTable() {
         SparkSession session = lake.newSession();
         session.conf().set(Setting.RUN_ID.key(), "monday");

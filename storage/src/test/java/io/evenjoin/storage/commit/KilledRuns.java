@@ -54,6 +54,8 @@ final class KilledRuns {
         /** The call fails, perhaps after it had its effect, and the driver lives on. */
         IT_FAILS,
         ANOTHER_LOAD,
+        /** Into the partition that a write names. */
+        LOAD_OF_SAME_DAY,
         COMPACTION
     }
 
@@ -106,17 +108,26 @@ final class KilledRuns {
         String trial = "%s, %s at call %d of %s".formatted(kind, meanwhile, call, fault.calls());
         boolean wasUntouched = rows().equals(model(before));
         boolean wasWhole = rows().equals(model(with(List.of(write("first")))));
-        List<Write> others = meanwhile == Meanwhile.ANOTHER_LOAD
-                ? List.of(new Write("tuesday", Kind.APPEND, "later", List.of("day=2", "day=9")))
-                : List.of();
+        if (before.isEmpty() && kind.partition.isEmpty()) {
+            assertThat(wasUntouched || wasWhole || meanwhile == Meanwhile.IT_WAKES)
+                    .as("a new folder appears in one step: %s", trial)
+                    .isTrue();
+        }
+        List<Write> others = switch (meanwhile) {
+            case ANOTHER_LOAD -> List.of(new Write("tuesday", Kind.APPEND, "later", List.of("day=2", "day=9")));
+            case LOAD_OF_SAME_DAY -> List.of(new Write("tuesday", Kind.APPEND, "later", List.of("day=1", "day=9")));
+            default -> List.of();
+        };
         disturb(meanwhile, others);
 
         List<String> seen = rows();
         Throwable failure = tryOnce("last", FaultInjector.none());
 
         // A load into partitions that an overwrite has half replaced leaves no order in which both ran once.
+        // An overwrite without rows shows only by its empty partition, so a load into that hides it.
         boolean mayStop = meanwhile == Meanwhile.COMPACTION
-                || (meanwhile == Meanwhile.ANOTHER_LOAD && kind == Kind.DYNAMIC && !wasUntouched && !wasWhole);
+                || (meanwhile == Meanwhile.LOAD_OF_SAME_DAY && kind == Kind.EMPTY_PARTITION && !wasUntouched)
+                || (!others.isEmpty() && kind == Kind.DYNAMIC && !wasUntouched && !wasWhole);
         if (failure != null && mayStop) {
             assertThat(failure).as(trial).hasMessageContaining("[AMBIGUOUS_RERUN]");
             assertThat(rows()).as(trial).isEqualTo(seen);

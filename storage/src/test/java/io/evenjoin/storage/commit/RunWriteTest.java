@@ -25,7 +25,10 @@ class RunWriteTest {
         return Stream.of(Kind.values())
                 .flatMap(kind -> Stream.of(Meanwhile.values())
                         .flatMap(meanwhile -> Stream.of(true, false)
-                                .filter(exists -> exists || kind == Kind.APPEND || kind == Kind.WHOLE)
+                                .filter(exists -> exists
+                                        || kind == Kind.APPEND
+                                        || kind == Kind.WHOLE
+                                        || meanwhile == Meanwhile.ANOTHER_LOAD)
                                 .map(exists -> Arguments.of(kind, exists, meanwhile))));
     }
 
