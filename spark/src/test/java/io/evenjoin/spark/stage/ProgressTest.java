@@ -24,14 +24,15 @@ class ProgressTest {
 
     /**
      * The running task stops after a twentieth of the join's pairs, until the driver has shown about that much of the way
-     * from the start of its stage to 94%. The band's key is cut by range, and so is joined only in the second round.
+     * from the start of its stage to 94%. The band's pairs come as tiles, so it stops after more than that.
      */
     @ParameterizedTest
     @CsvSource({"r.t <= l.t, 4501500", "(l.t + r.t) % 100 = 0, 90000"})
     void followsThePairsInsideARunningTask(String condition, long pairs) throws Exception {
         List<Double> shown = new ArrayList<>();
         Map<String, Double> stageStarts = new HashMap<>();
-        ROWS_TO_PAUSE.set(pairs / 20);
+        long firstPause = pairs / 20;
+        ROWS_TO_PAUSE.set(firstPause);
         try (SparkSession spark = SparkSession.builder()
                 .master("local[1]")
                 .config("spark.ui.enabled", "false")
@@ -44,10 +45,11 @@ class ProgressTest {
                     .run((attempt, memoryBytes) -> new PausingSink(), (stage, fraction) -> {
                         shown.add(fraction);
                         double advance = fraction - stageStarts.computeIfAbsent(stage, first -> fraction);
+                        double twentieths = 20.0 * (firstPause - ROWS_TO_PAUSE.get()) / pairs;
                         if (stage.matches("(join|spread) .*")
                                 && fraction > 0.468
-                                && advance > 0.015
-                                && advance < 0.028) {
+                                && advance > 0.015 * twentieths
+                                && advance < 0.028 * twentieths) {
                             SEEN.release();
                         }
                     });

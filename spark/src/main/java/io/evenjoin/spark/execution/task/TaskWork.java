@@ -2,7 +2,6 @@ package io.evenjoin.spark.execution.task;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.error.CountCheck;
 import io.evenjoin.core.join.BlockMatches;
 import io.evenjoin.core.join.PairFilter;
@@ -152,7 +151,8 @@ public record TaskWork(
                     context, Math.min(wantedBytes, spec.tuning().joinMemoryBytes()) - kept);
             TaskResources resources = resources(kept + memory.getUsed(), arrays, context);
             WorkUnit complete = unit instanceof WorkUnit.Padding padding ? withAllMatches(padding, context) : unit;
-            TileJoin join = new TileJoin(spec, counting(condition, unit), complete, resources);
+            PairProgress progress = new PairProgress(pairsTried, unit);
+            TileJoin join = new TileJoin(spec, progress.counting(condition), complete, resources);
             Iterator<Frame> frames = large.charging(input.frames().apply(kept + memory.getUsed()));
             DeferredRowsKeeper keeper = new DeferredRowsKeeper(spec, bucketCache, unit, join, context);
             // If the unit got all the memory that it wanted, its frames fit until it ends, and can then be cached.
@@ -167,7 +167,8 @@ public record TaskWork(
             OutputBatches outputs = unit instanceof WorkUnit.Scan scan
                     ? join.pad(((ScanSplit) scan.split()).scan(unrouted, context))
                     : join.join(held.isEmpty() ? frames : held.iterator());
-            return outputs.thenRun(() -> {
+            OutputBatches counted = spec.conditional() ? progress.counting(outputs) : outputs;
+            return counted.thenRun(() -> {
                 outcomes.accept(keeper.finish(held));
 
                 resources.close();
@@ -190,20 +191,6 @@ public record TaskWork(
         }
         CountCheck.require(missing, "tiles did not send their matches");
         return new WorkUnit.Padding(unit.fetch(), union);
-    }
-
-    /**
-     * Wraps the condition so that it counts pairs for the progress report, in the plan's terms. Those are the candidate
-     * pairs, except in a tile without a budget, which was planned by its output.
-     */
-    private PairFilter counting(PairFilter condition, WorkUnit unit) {
-        boolean byOutput =
-                unit instanceof WorkUnit.Chunks chunks && chunks.budget().equals(Volume.UNLIMITED);
-        return candidates -> {
-            int passed = condition.retain(candidates);
-            pairsTried.add(byOutput ? passed : candidates.count());
-            return passed;
-        };
     }
 
     private long keepMinimum(TaskContext context) {
