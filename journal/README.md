@@ -752,3 +752,4 @@ These are records and not decisions: every figure behind the docs, with its comm
 - [Streamed joins and copied chunks, each by itself and against 4dc6c761 and the peers](runs/streamed-joins-and-copied-chunks.md)
 - [The benchmarks of 0.3 on one machine](runs/benchmarks-0.3.md): logs, narrow tables and the night, with each goal beside its figure.
 - [The fuzzers' last runs before 0.4](runs/fuzzers-0.4.md)
+- [A check of the job's start, local blocks, the second round and early fetching](runs/check-faults.md)
