@@ -19,6 +19,8 @@ f02f8e69 ran on one busy machine, whose trial cluster had three workers of two c
 ## Found
 
 - **Early copies ignored `localDiskBytes`.** Under a quota of 100 MB, an executor's folder reached 113 MB, where the job takes 60 MB without copies. A job with a quota now fetches nothing early.
+- **`EarlyFetchTest.theJoinReadsMoreFromItsOwnDisksAndLeavesNoCopy` is unsteady, and is not mended.** In five pairs of its joins, the local kB were 161, 132, 131, 143 and 121 with copies, and 121 to 124 without. So that small join reads few of its copies.
+  We guessed that the mappers end before the homes first ask the driver, but mappers that slept for a second did not widen the gap.
 - The changelog did not say that the work of 0.4.0 is not resumed.
 
 `CommitWitness` was only read. No disk was nearly full without being full, and only one episode cut links.
