@@ -50,6 +50,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 
 ## Speed
 
+- [Fetching buckets early](early-fetching.md): 7% on 128 workers and nothing on 16, so it is off; where the time goes on 128, beside the limit.
 - [Where the time goes in 0.4](where-the-time-goes-0.4.md): the full-size job took 437 s, or 6.5 times the hardware's limit; each phase's shares and tail.
 - [The product measures its phases](phases.md): exact clocks, and samples of only the tasks that sleep.
 - [Less work for each machine](less-work-for-each-machine.md): local blocks are read from their files; ciphers, checksums, the page cache and the compiler's options did not pay.
@@ -752,5 +753,7 @@ These are records and not decisions: every figure behind the docs, with its comm
 - [Streamed joins and copied chunks, each by itself and against 4dc6c761 and the peers](runs/streamed-joins-and-copied-chunks.md)
 - [The benchmarks of 0.3 on one machine](runs/benchmarks-0.3.md): logs, narrow tables and the night, with each goal beside its figure.
 - [The fuzzers' last runs before 0.4](runs/fuzzers-0.4.md)
+- [An independent check of thinned chunks](runs/check-thinned-chunks.md)
+- [An independent check of ranks and conditions on hot keys](runs/check-bands.md)
 - [An independent check of run ids](runs/check-run-ids.md)
 - [A check of the job's start, local blocks, the second round and early fetching](runs/check-faults.md)

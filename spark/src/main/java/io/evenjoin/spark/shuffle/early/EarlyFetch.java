@@ -28,7 +28,10 @@ public final class EarlyFetch implements Serializable, AutoCloseable {
     /** Fetches nothing. */
     public static final EarlyFetch NONE = new EarlyFetch();
 
-    /** An internal switch, which is off by default. */
+    /**
+     * An internal switch. It took 7% off a job on 128 machines. It is off because it gained nothing on 16, and takes a
+     * second copy on disk. Turn it on where "join 1" waits for the shuffle. See journal/early-fetching.md.
+     */
     public static final String SWITCH = "spark.internal.evenjoin.earlyFetch";
 
     private static final long serialVersionUID = 1;
