@@ -68,3 +68,8 @@ CPU seconds, alternately with 0.4. The newer build also has other changes, which
 - These still test every pair: a difference of decimals against a column, a difference of floats, an overlap written with `greatest` and `least`, and `startswith`.
 - **An `OR` without a band is still a grid,** so each row is copied to about the square root of the number of tiles: eight on 8 cores, and 90 on a thousand. A shuffle for each branch would be linear, and its padding would need the matches of all.
 - An as-of join uses no alternatives, and a join uses only one `OR` or one second window.
+
+## A horizon for a few left rows
+
+`AttributionTest` joins ten left rows to 300,000 under a filter that seldom passes, and expects at most three rounds. It once took four: one tried the nearest blocks, and only the next reduced the right side.
+A key with no more left rows than the margin, 1,024 by default, now gets no horizon. The case then passed 15 times of 15.

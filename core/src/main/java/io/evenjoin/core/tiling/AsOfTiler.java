@@ -94,7 +94,11 @@ final class AsOfTiler {
         knowsMatches = (!spec.filtered() || band.rejects() != Band.Rejects.ANY) && counts.isOneKey(key.hash());
         isReduced = counts.routes().isReduced(key.hash());
         this.isFar = isFar;
-        triesNearest = (spec.hasOpenFilter() || band.bounds().size() == 2) && !isFar && !isReduced;
+        // A few left rows make few tiles, so a horizon would save less than its further round costs.
+        triesNearest = (spec.hasOpenFilter() || band.bounds().size() == 2)
+                && !isFar
+                && !isReduced
+                && key.leftRows() > limits.minTaskRows() / MARGINS_PER_SMALLEST_TASK;
         this.mostCandidates = mostCandidates;
     }
 
