@@ -163,6 +163,8 @@ class CopiedChunksTest {
         session.conf().set(Setting.KEYS_FIRST.key(), "bits");
         written(session, "SELECT * FROM " + filtered + " FULL JOIN r USING (k)", Map.of());
         written(session, "SELECT * FROM r FULL JOIN " + filtered + " USING (k)", Map.of());
+        // With some seeds the filter takes a row for one that may have a partner, and its chunks are then thinned.
+        session.conf().set(Setting.SEED.key(), 1);
         assertThat(copiedRows(written(
                         session, "SELECT * FROM (SELECT -1 - k AS k, click FROM r) FULL JOIN l USING (k)", Map.of())))
                 .containsEntry("k", 3000L);
