@@ -24,9 +24,11 @@ def write(spark: SparkSession, step: int, attempt: int) -> None:
         spark.sql(f"INSERT INTO retried PARTITION (day = {step}) {query}")
 
 
+sessions = []
 # Each try gets one step further than the last, so each target must have the rows of the try that has its number.
 for attempt in range(4):
     session = new_try()
+    sessions.append(session)
     for step in range(attempt + 1):
         write(session, step, attempt)
 
@@ -40,4 +42,7 @@ for refused in (f"INSERT INTO retried PARTITION (day = 3) {QUERY.format(9)}", "T
         raise SystemExit(f"Not refused: {refused}")
     except Exception as failure:
         assert "[UNSUPPORTED_WRITE]" in str(failure), failure
+# PySpark can hang if it closes a session only while Python exits.
+for session in sessions:
+    session.stop()
 print("Through Spark Connect, each write of a retried program took effect once")
