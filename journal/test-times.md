@@ -111,3 +111,17 @@ Each row is one run, once built, on a machine of 32 cores whose load was between
 | four forks, without all eight | 4 | 127 | 355 | 39 | 38 | 32 |
 
 The last set was not timed on eight cores. There the modules' longest classes had taken 21, 19, 21 and 13 s, so we expect about 90 s.
+
+## A third of the cases for each older Spark
+
+Spark 4.3 runs every case. Spark 3.5 and 4.1 each try another third of a property's cases, and leave out the two sweeps of crashes, unless `EVERY_CASE` is set. The tests of `storage` and PySpark now start with the first checks, and all six fault runs start together.
+In one run on 32 cores, with some other work beside it, the build took under 4 minutes and the checks side by side 29. They failed, so the fault runs did not follow, and the whole was not timed. The goal is 35 minutes.
+The longest were the tests on Spark 4.1 with 1,766 s, on 3.5 with 1,676 and on 4.3 with 1,534. The processors were full throughout, so the next gain must come from less work.
+
+That run showed four faults that earlier, single runs had not.
+
+- Two tests depended on the random seed of the hash. One needed a filter without false partners, and now has a fixed seed. The other had found [a needless round](conditions-on-hot-keys.md#a-horizon-for-a-few-left-rows).
+- [A test of early fetching](early-fetching.md#faults-and-a-test-that-was-wrong) depended on which executor came first.
+- A check through Spark Connect passed, and then hung while Python closed its sessions at exit.
+
+On a machine with a load of 130, a fault run's notice once became a crash. The harness sent `SIGPWR` twice, and Spark restores the default action while it handles the first. The harness now sends it once.
