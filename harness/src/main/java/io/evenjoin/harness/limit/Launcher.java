@@ -24,7 +24,7 @@ import org.apache.spark.SparkConf;
 import org.apache.spark.api.java.JavaSparkContext;
 import scala.Function1;
 import scala.collection.Iterator;
-import scala.jdk.javaapi.CollectionConverters;
+import scala.collection.JavaConverters;
 import scala.reflect.ClassTag$;
 
 /** Starts {@link BareBytes} on every worker of a trial cluster at the same moment. That is all that Spark does here. */
@@ -105,8 +105,9 @@ final class Launcher {
     private record OnEachMachine(Work work, int port)
             implements Function1<Iterator<Integer>, Iterator<BareBytes.Time>>, Serializable {
         @Override
+        @SuppressWarnings("deprecation") // Scala 2.12 has no other.
         public Iterator<BareBytes.Time> apply(Iterator<Integer> unused) {
-            return CollectionConverters.asScala(Failable.call(this::run).iterator());
+            return JavaConverters.asScalaIterator(Failable.call(this::run).iterator());
         }
 
         private List<BareBytes.Time> run() throws IOException, InterruptedException, ExecutionException {
